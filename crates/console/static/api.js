@@ -11,6 +11,7 @@
  *   signed_request_count: number, refused_request_count: number, pending_request_count: number,
  *   is_counted_from_start: boolean, oldest_pending_unix_ms: ?number, exclusion_count: number, banned_coordinator_count: number,
  *   signatures_per_second: number, p50_wait_ms: ?number, p99_wait_ms: ?number, max_wait_ms: ?number,
+ *   max_wait_period_ms: number, has_leader_report: boolean, has_coordinator_report: boolean,
  *   cluster: {connected_signer_count: number, coordinators: Coordinator[], slow_signers: SlowSigner[],
  *     offline_gateways: Outages, offline_signers: Outages, stalled_groups: Record<string, Outages>}}} Status
  * @typedef {{id: string, threshold: number, key_id: string, formats: string[], retired: boolean,
@@ -20,8 +21,9 @@
  * @typedef {{id: string, group: string, state: "pending" | "signed" | "refused", idempotency_key: ?string,
  *   release: ?string, priority: string, accepted_at_unix_ms: number, finished_at_unix_ms: ?number,
  *   attempt_count?: number, code?: string, detail?: string, signature?: string, key_id?: string, envelope?: object,
- *   signature_file?: string, token_id?: string, hash_algorithm?: string, digest_hex?: string,
- *   pending_detail?: string}} SigningRequest
+ *   signature_file?: string, token_id?: string, pending_detail?: string}} SigningRequest
+ * @typedef {{token_name: ?string, token_revoked_at_unix_ms: ?number, hash_algorithm: ?string, digest_hex: ?string,
+ *   payload_bytes: ?number, statement: ?Record<string, string | number>}} Submission
  * @typedef {{start_offset_ms: number, selected: string[], silent: string[], declined: string[],
  *   invalid: string[]}} Attempt
  */

@@ -140,6 +140,8 @@ export function saveFile(content, fileName) {
   setTimeout(() => URL.revokeObjectURL(href), OBJECT_URL_LIFETIME_MS);
 }
 
+export const formatCountOf = (/** @type {number} */ count, /** @type {string} */ noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+
 export const formatCount = (/** @type {?number | undefined} */ count) =>
   count?.toLocaleString("en-US", { maximumFractionDigits: count < 10 ? 1 : 0 }) ?? "–";
 

@@ -4,7 +4,7 @@
 /** @import {Sample, State} from "./state.js" */
 import {
   createBadge, createBlock, createElement, createLink, createNote, createPagedTable, createPanel, createSpan,
-  createTable, createTime, formatCount, formatDuration, updateChildren,
+  createTable, createTime, formatCount, formatCountOf, formatDuration, updateChildren,
 } from "./dom.js";
 import { createSpareDistribution } from "./groups.js";
 import { getLeaderReport, HISTORY_MS } from "./state.js";
@@ -34,11 +34,11 @@ export function createOverview(state) {
     ({ name, proof, consequence }) => [createLink(name, "evidence", { search: name }), proof, createBadge("critical", consequence)],
     PAGE_SIZE,
   );
-  const problems = createBlock("");
+  const [problems, slowContent] = [createBlock(""), createBlock("")];
   const root = createBlock("", problems, tiles, charts,
     createBlock("columns", createPanel("Groups by spare members", distribution), createPanel("Coordinators", coordinators)),
     createBlock("columns",
-      createPanel("Slow members", createNote("Their replies are outliers or time out. Slowness never leads to an exclusion."), slowMembers.root),
+      createPanel("Slow members", createNote("Their replies are outliers or time out. Slowness never leads to an exclusion."), slowContent),
       createPanel("Proven cheaters", createNote("Each has signed evidence that anyone can check offline."), cheaters.root)));
 
   function update() {
@@ -59,6 +59,9 @@ export function createOverview(state) {
         formatDuration(entry.is_connected ? entry.latency_ms : null),
       ])));
     slowMembers.update();
+    const isUnknown = state.status && !state.status.has_coordinator_report;
+    if (isUnknown) updateChildren(slowContent, createNote("Unknown: no coordinator reports to the leader."));
+    else if (!slowMembers.root.isConnected) slowContent.replaceChildren(slowMembers.root);
     cheaters.update();
   }
   return { root, update };
@@ -73,7 +76,7 @@ function listCheaters({ exclusions, bans }) {
   return [
     ...bans.map((ban) => ({ name: ban.coordinator, proof: "equivocation", consequence: "banned" })),
     ...[...groupCounts].map(([name, count]) => ({
-      name, proof: "invalid share", consequence: `excluded from ${formatCount(count)} group${count === 1 ? "" : "s"}`,
+      name, proof: "invalid share", consequence: `excluded from ${formatCountOf(count, "group")}`,
     })),
   ];
 }
@@ -84,7 +87,7 @@ function createProblemPanel(state) {
   /** @type {Content[][]} */
   const problems = Object.entries(report?.offline_gateways ?? {}).map(([name, outage]) =>
     [`${name} is down since `, createTime(outage.since_unix_ms)]);
-  if (report?.coordinators.every((entry) => !entry.is_connected)) problems.push(["No coordinator is connected"]);
+  if (report && !state.status?.has_coordinator_report) problems.push(["Every coordinator is disconnected or banned"]);
   const groups = state.groups?.filter(({ retired, spareCount }) => !retired && spareCount !== null && spareCount < 0) ?? [];
   for (const { id, outages, members } of groups.slice(0, PAGE_SIZE)) {
     problems.push([createLink(id, "groups/detail", { id }), ` cannot sign: ${outages.size} of ${members.length} members are unavailable`]);
@@ -97,13 +100,13 @@ function createProblemPanel(state) {
 function createTiles(state) {
   const { status } = state;
   const oldestUnixMs = status?.oldest_pending_unix_ms;
-  const period = status?.is_counted_from_start ? " since this gateway started" : "";
+  const period = status?.is_counted_from_start ? " since this gateway loaded its state" : "";
   /** @type {[string, Content, string][]} */
   const tiles = [
     ["Signatures/s", formatCount(status?.signatures_per_second),
       `${formatCount(status?.signed_request_count)} signed, ${formatCount(status?.refused_request_count)} refused${period}`],
     ["Latency p50", formatDuration(status?.p50_wait_ms), `p99 ${formatDuration(status?.p99_wait_ms)}`],
-    ["Longest wait", formatDuration(status?.max_wait_ms), "in the last 5 min"],
+    ["Longest wait", formatDuration(status?.max_wait_ms), `in the last ${formatDuration(status?.max_wait_period_ms)}`],
     ["Pending", formatCount(status?.pending_request_count),
       `oldest ${formatDuration(oldestUnixMs && Math.max(0, status.now_unix_ms - oldestUnixMs))}`],
     ["Signers connected", formatCount(getLeaderReport(state)?.connected_signer_count), `of ${formatCount(status?.signer_count)}`],

@@ -1,13 +1,16 @@
 // One request, with its signature and its attempts.
 
-/** @import {Attempt, SigningRequest} from "./api.js" */
+/** @import {Attempt, SigningRequest, Submission} from "./api.js" */
 /** @import {Content, View} from "./dom.js" */
 /** @import {State} from "./state.js" */
 import { fetchJson, getLatencyMs } from "./api.js";
 import {
   createBadge, createBlock, createElement, createFieldList, createLink, createNote, createPanel, createSpan,
-  createTable, createTime, createUserText, formatDuration, saveFile, updateChildren, NOT_LOADED_TEXT,
+  createTable, createTime, createUserText, formatCountOf, formatDuration, saveFile, updateChildren, NOT_LOADED_TEXT,
 } from "./dom.js";
+
+/** The API lists no more rounds of one request. */
+const MAX_ROUND_COUNT = 16;
 
 export const STATE_CLASS_NAMES = { pending: "warning", signed: "good", refused: "critical" };
 
@@ -22,6 +25,8 @@ export function createRequestView(_state, parameters) {
   const id = parameters.get("id") ?? "";
   const root = createBlock("");
   let isFinished = false;
+  /** @type {Submission | undefined} Fetched once, since it holds the payload. */
+  let submission;
   function clear() {
     isFinished = false;
     updateChildren(root, createNote(NOT_LOADED_TEXT));
@@ -35,6 +40,7 @@ export function createRequestView(_state, parameters) {
     try {
       request = await fetchJson(["requests", id]);
       attempts = await fetchJson(["requests", id, "attempts"]);
+      submission ??= /** @type {Submission} */ (await fetchJson(["requests", id, "submission"]));
     } catch (error) {
       clear();
       throw error;
@@ -50,15 +56,17 @@ export function createRequestView(_state, parameters) {
       ["Latency", formatDuration(getLatencyMs(request))],
     ];
     if (request.token_id) fields.push(["Token id", createSpan("identifier", createLink(request.token_id, "requests", { token_id: request.token_id }))]);
-    if (request.digest_hex) fields.push(["Digest", createSpan("identifier", `${request.hash_algorithm}:${request.digest_hex}`)]);
+    if (submission.token_name) fields.push(["Token name", createUserText(submission.token_name)]);
+    if (submission.token_revoked_at_unix_ms) fields.push(["Token revoked", createTime(submission.token_revoked_at_unix_ms)]);
     if (request.pending_detail) fields.push(["Cause", request.pending_detail]);
     if (request.code) fields.push(["Refusal", createUserText(`${request.code}: ${request.detail}`)]);
     updateChildren(root,
       createPanel(`Request ${request.id}`, createFieldList(fields)),
+      createStatementPanel(request.id, submission),
       createSignaturePanel(request),
       createPanel("Attempts",
         attempts.coordinator
-          ? createNote(`${attempts.items.length} of ${request.attempt_count}, as ${attempts.coordinator} reported them. This is not evidence.`)
+          ? createNote(`${describeRounds(request.attempt_count ?? 0, attempts.items.length)}, as ${attempts.coordinator} reported them. This is not evidence.`)
           : "",
         createTable(["Start", "Answered", "No answer", "Declined", "Invalid share"], attempts.items.map(createAttemptCells),
           "Attempts are recorded for signed requests only.")));
@@ -66,6 +74,38 @@ export function createRequestView(_state, parameters) {
   }
   return { root, update, clear };
 }
+
+/**
+ * The list also has the probe rounds, which test slow members and count as no attempt.
+ * @param {number} attemptCount
+ * @param {number} roundCount
+ */
+function describeRounds(attemptCount, roundCount) {
+  const attempts = formatCountOf(attemptCount, "attempt");
+  if (roundCount === MAX_ROUND_COUNT) return `${attempts}, of which the table has only the first rounds`;
+  return roundCount > attemptCount ? `${attempts} and ${formatCountOf(roundCount - attemptCount, "probe round")}` : attempts;
+}
+
+/**
+ * @param {string} id
+ * @param {Submission} submission
+ */
+function createStatementPanel(id, { statement, hash_algorithm, digest_hex, payload_bytes }) {
+  if (!statement) return createPanel("Statement", createNote("Retention has deleted it."));
+  const { payload } = statement;
+  /** @type {[string, Content][]} */
+  const fields = Object.entries(statement)
+    .filter(([name]) => !["payload", "digest", "hash_algorithm"].includes(name))
+    .map(([name, value]) => [name, createUserText(`${value}`)]);
+  if (digest_hex) fields.push(["Digest", createSpan("identifier", `${hash_algorithm}:${digest_hex}`)]);
+  if (typeof payload === "string") {
+    const savePayload = () => saveFile(new Blob([decodeBase64(payload)]), `${id}.payload`);
+    fields.push(["Payload", createElement("button", { onclick: savePayload }, `Save ${formatCountOf(payload_bytes ?? 0, "byte")}`)]);
+  }
+  return createPanel("Statement", createFieldList(fields));
+}
+
+const decodeBase64 = (/** @type {string} */ text) => Uint8Array.from(atob(text), (byte) => byte.charCodeAt(0));
 
 /** @param {Attempt} attempt */
 function createAttemptCells({ start_offset_ms, selected, silent, declined, invalid }) {
@@ -84,7 +124,7 @@ function createSignaturePanel({ id, signature, key_id, envelope, signature_file 
   const extension = signature_file?.startsWith("-----BEGIN PGP") ? "asc" : signature_file?.startsWith("untrusted") ? "minisig" : "sig";
   const saveSignature = () => (envelope
     ? saveFile(new Blob([JSON.stringify(envelope), "\n"]), `${id}.dsse.json`)
-    : saveFile(new Blob([signature_file ?? Uint8Array.from(atob(signature), (byte) => byte.charCodeAt(0))]), `${id}.${extension}`));
+    : saveFile(new Blob([signature_file ?? decodeBase64(signature)]), `${id}.${extension}`));
   return createPanel("Signature", createFieldList([
     ["Ed25519, base64", createSpan("identifier", signature)],
     ["Key id", createSpan("identifier", key_id ?? "")],

@@ -42,7 +42,8 @@ export function createRequestsView(_state, parameters) {
   const form = createElement("form", { className: "controls" }, ...fields.map(([, field]) => field), createElement("button", {}, "Search"));
   form.onsubmit = (event) => {
     event.preventDefault();
-    showQuery(Object.fromEntries(fields.map(([name, field]) => [name, field.value.trim()])));
+    // A release label can begin or end with a space.
+    showQuery(Object.fromEntries(fields.map(([name, { value }]) => [name, name === "release" ? value : value.trim()])));
   };
 
   const results = createBlock("");
@@ -88,7 +89,8 @@ export function createRequestsView(_state, parameters) {
     if (!isCurrent()) return;
     shownPage = page;
     updateChildren(results,
-      createTable(["Id", "Group", "State", "Idempotency key", "Release", "Accepted", "Latency", "Attempts"], page.items.map(createCells)),
+      createTable(["Id", "Group", "State", "Idempotency key", "Release", "Accepted", "Latency", "Attempts"], page.items.map(createCells),
+        query.release === query.release.trim() ? "None." : "None. The release that you searched for begins or ends with a space."),
       createBlock("controls",
         createElement("button", { onclick: () => showQuery(query) }, "Refresh"),
         page.next_cursor ? createLink("Older", "requests", { ...query, cursor: page.next_cursor }) : ""));

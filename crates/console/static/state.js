@@ -77,8 +77,7 @@ export class State {
   }
 }
 
-/** Every report lists the coordinators, so an empty one means that the leader has not reported yet. */
-export const getLeaderReport = (/** @type {{status: ?Status}} */ { status }) => (status?.cluster.coordinators.length ? status.cluster : null);
+export const getLeaderReport = (/** @type {{status: ?Status}} */ { status }) => (status?.has_leader_report ? status.cluster : null);
 
 /**
  * @param {Group[]} groups

@@ -2,7 +2,10 @@
 
 import assert from "node:assert/strict";
 import { join } from "node:path";
-import { clickButton, getPanel, getRows, input, inspectPage, openView, page, runTests, signIn, waitForError } from "./driver.js";
+import {
+  changeResponses, clickButton, getPanel, getRows, input, inspectPage, openView, page, runTests, saveDownload, signIn, waitForError,
+  waitForValue, waitUntilPasses,
+} from "./driver.js";
 
 /**
  * @type {{url: string, token: string, groupCount: number, downloadDirectory: string,
@@ -30,10 +33,13 @@ async function testOverview() {
   await page.waitForFunction(() => (document.querySelector("polyline")?.points.length ?? 0) >= 4);
   await getPanel("Slow members").getByRole("link", { name: "signer-3", exact: true }).first().waitFor();
   await getRows("Coordinators").filter({ hasText: /coordinator-1banned/ }).waitFor();
-  // A banned coordinator's last report must not keep describing honest members as slow.
-  assert.equal(await getRows("Slow members").filter({ hasText: "coordinator-1" }).count(), 0);
-  const cheaters = await getPanel("Proven cheaters").getByRole("link").allTextContents();
-  assert.deepEqual(cheaters.sort(), ["coordinator-1", ...[10, 11, 12, 13, 14, 9].map((index) => `signer-${index}`)]);
+  await waitUntilPasses(async () => {
+    // A banned coordinator's last report must not keep describing honest members as slow.
+    const rows = await getRows("Slow members").allTextContents();
+    assert.ok(rows.length > 0 && rows.every((row) => !row.includes("coordinator-1")), rows.join());
+  });
+  const listCheaters = async () => (await getPanel("Proven cheaters").getByRole("link").allTextContents()).sort();
+  await waitForValue(listCheaters, ["coordinator-1", ...[10, 11, 12, 13, 14, 9].map((index) => `signer-${index}`)]);
   await inspectPage("overview");
   await page.emulateMedia({ colorScheme: "dark" });
   await page.setViewportSize({ width: 400, height: 800 });
@@ -45,18 +51,18 @@ async function testOverview() {
 async function testGroups() {
   await page.getByRole("link", { name: "cannot sign" }).click();
   await getRows("Groups").first().waitFor();
-  assert.deepEqual(await getPanel("Groups").locator("tbody a").allTextContents(), ["group-2"]);
+  await waitForValue(() => getPanel("Groups").locator("tbody a").allTextContents(), ["group-2"]);
   await page.getByRole("link", { name: "Show all groups" }).click();
   await page.getByText(`1 to 25 of ${groupCount.toLocaleString("en-US")}`).waitFor();
   await inspectPage("groups");
   await clickButton("Next");
   await page.getByText("26 to 50 of").waitFor();
   await page.getByLabel("Search").fill(`group-${groupCount - 1}`);
-  assert.deepEqual(await getPanel("Groups").locator("tbody a").allTextContents(), [`group-${groupCount - 1}`]);
+  await waitForValue(() => getPanel("Groups").locator("tbody a").allTextContents(), [`group-${groupCount - 1}`]);
   await page.getByLabel("Search").fill("group-2");
   await page.getByRole("link", { name: "group-2", exact: true }).click();
   await getRows("Members").first().waitFor();
-  assert.equal(await getRows("Members").filter({ hasText: "excluded" }).count(), 6);
+  await waitForValue(() => getRows("Members").filter({ hasText: "excluded" }).count(), 6);
   await inspectPage("group");
 }
 
@@ -76,16 +82,22 @@ async function testRequests() {
   await clickButton("Search");
   const row = getRows("Requests").filter({ hasText: request.id.slice(0, 8) });
   await row.waitFor();
-  assert.deepEqual(await row.locator("bdi").allTextContents(), [request.key, request.release]);
+  await waitForValue(() => row.locator("bdi").allTextContents(), [request.key, request.release]);
   await inspectPage("requests-with-markup");
-  const attemptsResponse = page.waitForResponse(new RegExp(`/v1/requests/${request.id}/attempts`));
+  const attemptsResponse = page.waitForResponse((response) => response.ok() && response.url().includes(`${request.id}/attempts`));
   await row.getByRole("link").first().click();
   await getRows("Attempts").first().waitFor();
-  assert.deepEqual(await page.locator("dd bdi").allTextContents(), [request.key, request.release]);
+  await waitForValue(() => getPanel(`Request ${request.id}`).locator("dd bdi").allTextContents(), [request.key, request.release, "admin"]);
   const { items } = await (await attemptsResponse).json();
-  assert.equal(await getRows("Attempts").count(), items.length);
-  assert.deepEqual((await getRows("Attempts").first().locator(".badge").allTextContents()).sort(), items[0].selected.sort());
+  await waitForValue(() => getRows("Attempts").count(), items.length);
+  await waitForValue(async () => (await getRows("Attempts").first().locator(".badge").allTextContents()).sort(), items[0].selected.sort());
   await inspectPage("request");
+  for (const [attemptCount, roundCount, expected] of [[1, 2, "1 attempt and 1 probe round,"], [2, 2, "2 attempts, as"], [40, 16, "40 attempts, of which"]]) {
+    await changeResponses(/\/v1\/requests\/\w+(\/attempts)?\?/, (json) => ({ ...json, attempt_count: attemptCount, items: Array(roundCount).fill(items[0]) }));
+    await page.reload();
+    await getPanel("Attempts").getByText(`${expected}`).waitFor();
+    await page.unrouteAll({ behavior: "wait" });
+  }
   // The gateway's error message quotes the id.
   await page.goto(`${url}/console/#requests/detail?${new URLSearchParams({ id: request.key })}`);
   await waitForError("<img src=x onerror=alert(1)>");
@@ -98,22 +110,15 @@ async function testEvidence() {
   await page.reload();
   for (const [panelName, directoryName] of [["Exclusions", "exclusion"], ["Bans", "ban"]]) {
     for (const name of ["Bundle", "Manifest"]) {
-      const download = page.waitForEvent("download");
-      await getRows(panelName).first().getByRole("button", { name }).click();
-      await (await download).saveAs(join(downloadDirectory, directoryName, name));
+      await saveDownload(getRows(panelName).first().getByRole("button", { name }), () => join(downloadDirectory, directoryName, name));
     }
   }
   await inspectPage("evidence");
   await page.getByLabel("Search").fill("group-2");
-  assert.equal(await getRows("Exclusions").count(), 6);
+  await waitForValue(() => getRows("Exclusions").count(), 6);
 }
 
 async function testOutageAndSignOut() {
-  const detail = "this gateway cannot confirm that its state is current: it has not joined the cluster: waiting for peer gateway-2";
-  await page.route(/\/v1\/status/, (route) => route.fulfill({ status: 503, json: { detail } }));
-  await waitForError(detail);
-  await page.unrouteAll({ behavior: "wait" });
-  await page.context().unrouteAll({ behavior: "wait" });
   await page.context().setOffline(true);
   await waitForError("does not answer");
   await page.context().setOffline(false);

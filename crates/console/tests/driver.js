@@ -32,70 +32,63 @@ page.on("request", (call) => {
   }
 });
 
-/** Below the console's timeout for the status, which an election can exceed. */
-const STATUS_REPLAY_DELAY_MS = 1000;
+/** The `detail` of a failure that a test injects. */
+export const INJECTED_DETAIL = "injected failure";
 
-const isStatusCall = (/** @type {import("playwright-core").Route} */ route) => route.request().url().includes("/v1/status");
+// The page gets every response of the gateway, even during an election. Any other 5xx, and a content type that is not JSON, are violations.
+page.on("response", async (response) => {
+  if (!response.url().includes("/v1/")) return;
+  // A navigation discards the body.
+  const body = response.status() < 500 ? null : await response.text().catch(() => null);
+  if (body?.includes(INJECTED_DETAIL)) return;
+  const isJson = (response.ok() ? /^application\/json\b/ : /^application\/(problem\+)?json\b/).test(response.headers()["content-type"]);
+  const isElection = response.status() === 503 && body?.includes("this gateway cannot confirm that its state is current");
+  if (!isJson || (body !== null && !isElection)) violations.push(`response: ${response.url()}: ${response.status()} ${body}`);
+});
 
 /**
- * Returns the gateway's response unchanged, or null if it shows an election. Any other 5xx, a content type that is not JSON and a
- * failed call are violations.
- * @param {import("playwright-core").Route} route
+ * Repeats `check` until it passes. A loaded machine causes elections, during which the console rightly removes what a test inspects.
+ * @param {() => Promise<unknown>} check
  */
-async function fetchUnlessElecting(route) {
-  try {
-    // Like Chromium, it retries once if the server has closed an idle connection.
-    const response = await route.fetch({ timeout: 0, maxRetries: 1 });
-    const [status, headers, body] = [response.status(), response.headers(), await response.body()];
-    assert.match(headers["content-type"], response.ok() ? /^application\/json\b/ : /^application\/problem\+json\b/);
-    const json = JSON.parse(body.toString());
-    if (status === 503 && json.detail.startsWith("this gateway cannot confirm that its state is current")) return null;
-    assert.ok(status < 500, `status ${status}: ${body}`);
-    if (status === 200 && isStatusCall(route) && (json.leader === null || json.cluster.coordinators.length === 0)) return null;
-    return { status, headers, body };
-  } catch (error) {
-    violations.push(`response: ${route.request().url()}: ${error}`);
-    throw error;
+export async function waitUntilPasses(check) {
+  const deadlineMs = performance.now() + TIMEOUT_MS;
+  for (;;) {
+    try {
+      return await check();
+    } catch (error) {
+      if (performance.now() > deadlineMs) throw error;
+      await sleep(100);
+    }
   }
 }
 
-/** @type {Map<string, Awaited<ReturnType<typeof fetchUnlessElecting>>>} By Authorization header. */
-const lastStatuses = new Map();
-
-/** @type {Set<Promise<unknown>>} The calls that the page no longer waits for, until each has a response. */
-const replayedCalls = new Set();
+/**
+ * @template Value
+ * @param {() => Promise<Value>} readValue
+ * @param {Value} expected
+ */
+export const waitForValue = (readValue, expected) => waitUntilPasses(async () => assert.deepEqual(await readValue(), expected));
 
 /**
- * Repeats a call that got the previous status, so that a status that stays leaderless or unanswered fails the test.
- * @param {import("playwright-core").Route} route
- * @param {ReturnType<typeof fetchUnlessElecting>} firstCall
+ * Clicks `button` until a download starts, which fails during an election.
+ * @param {import("playwright-core").Locator} button
+ * @param {(fileName: string) => string} getPath
  */
-function trackReplayedCall(route, firstCall) {
-  const repeatCall = async () => {
-    for (let call = firstCall; !(await call); call = fetchUnlessElecting(route)) await sleep(100);
-  };
-  // `fetchUnlessElecting` records its errors.
-  const call = repeatCall().catch(() => {}).finally(() => replayedCalls.delete(call));
-  replayedCalls.add(call);
-}
+export const saveDownload = (button, getPath) => waitUntilPasses(async () => {
+  const [download] = await Promise.all([page.waitForEvent("download", { timeout: TIMEOUT_MS / 10 }), button.click()]);
+  await download.saveAs(getPath(download.suggestedFilename()));
+});
 
-/** @param {import("playwright-core").Route} route */
-async function forwardCall(route) {
-  const { authorization } = route.request().headers();
-  const lastStatus = isStatusCall(route) ? lastStatuses.get(authorization) : null;
-  while (!page.isClosed()) {
-    const call = fetchUnlessElecting(route);
-    const response = await (lastStatus ? Promise.race([call, sleep(STATUS_REPLAY_DELAY_MS, null)]) : call) ?? lastStatus;
-    if (lastStatus && response === lastStatus) trackReplayedCall(route, call);
-    if (response && isStatusCall(route)) lastStatuses.set(authorization, response);
-    if (response) return route.fulfill(response);
-    await sleep(100);
-  }
-}
-
-// A loaded machine causes elections, during which the console rightly removes what a test is inspecting. So a call waits for the
-// new leader, and a poll of the status gets the previous one. An outage that a test injects with `page.route` takes precedence.
-await page.context().route(/\/v1\//, (route) => forwardCall(route).catch(() => route.abort().catch(() => {})));
+/**
+ * Changes the gateway's successful responses to the calls that match `pattern`.
+ * @param {RegExp} pattern
+ * @param {(json: any) => object} change
+ */
+export const changeResponses = (pattern, change) => page.route(pattern, async (route) => {
+  // Like Chromium, it retries once if the server has closed an idle connection.
+  const response = await route.fetch({ maxRetries: 1 });
+  await route.fulfill(response.ok() ? { json: change(await response.json()) } : { response });
+});
 
 export const getPanel = (/** @type {string} */ name) => page.getByRole("region", { name, exact: true });
 export const getRows = (/** @type {string} */ name) => getPanel(name).locator("tbody tr");
@@ -120,8 +113,6 @@ export async function signIn(value) {
 export async function runTests(tests) {
   try {
     for (const test of tests) await test();
-    const hasResponses = await Promise.race([Promise.all(replayedCalls), sleep(TIMEOUT_MS, false, { ref: false })]);
-    assert.ok(hasResponses, `${replayedCalls.size} polls of the status still show an election or have no response`);
     assert.deepEqual(violations, []);
   } catch (error) {
     console.error(violations, await page.locator("body").innerText());

@@ -1,11 +1,16 @@
 // What the holder of a token for one group sees after a stall and during outages, behind a proxy with a path prefix.
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { readFile } from "node:fs/promises";
 import { join } from "node:path";
-import { clickButton, getPanel, getRows, input, inspectPage, openView, page, runTests, signIn, waitForError } from "./driver.js";
+import {
+  changeResponses, clickButton, getPanel, getRows, INJECTED_DETAIL, input, inspectPage, openView, page, runTests, saveDownload, signIn,
+  waitForError,
+} from "./driver.js";
 
 /**
- * `request` waited for `waitMs`, and is the only one of `group-1`.
+ * `request` waited for `waitMs`, and is the only one of `group-1`. Its release ends with a space, and its token is revoked.
  * @type {{url: string, token: string, adminToken: string, downloadDirectory: string,
  *   request: {id: string, release: string, signature: string}, waitMs: number}}
  */
@@ -20,15 +25,15 @@ async function waitForPolls() {
 }
 
 /** @param {RegExp} pattern */
-const failCalls = (pattern) => page.route(pattern, (route) => route.fulfill({ status: 503, json: { detail: "injected failure" } }));
+const failCalls = (pattern) => page.route(pattern, (route) => route.fulfill({ status: 503, json: { detail: INJECTED_DETAIL } }));
 
 async function testListThatCannotBeLoaded() {
   await page.goto(url);
   await failCalls(/\/v1\/exclusions/);
   await signIn(token);
-  await waitForError("injected failure");
+  await waitForError(INJECTED_DETAIL);
   await waitForPolls();
-  assert.match(await page.getByRole("alert").innerText(), /injected failure/);
+  await waitForError(INJECTED_DETAIL);
   assert.match(await getPanel("Proven cheaters").innerText(), /Not loaded\.$/);
   await openView("Evidence");
   await getPanel("Bans").getByText("None.").waitFor();
@@ -40,10 +45,14 @@ async function testListThatCannotBeLoaded() {
 
 async function testIdleFigures() {
   await openView("Overview");
-  await page.locator(".tiles", { hasText: /^Signatures\/s01 signed, 0 refused since this gateway startedLatency p50–p99 –/ }).waitFor();
+  await page.locator(".tiles", { hasText: /^Signatures\/s01 signed, 0 refused since this gateway loaded its stateLatency p50–p99 –/ }).waitFor();
   const expected = waitMs < 120_000 ? `${(waitMs / 1000).toFixed(1)} s` : `${Math.round(waitMs / 60_000)} min`;
   await getTile("Longest wait").getByText(expected, { exact: true }).waitFor();
+  await page.locator(".tiles .panel", { hasText: "Longest wait" }).getByText("in the last 5 min").waitFor();
   await inspectPage("overview-idle");
+  await changeResponses(/\/v1\/status/, (status) => ({ ...status, max_wait_period_ms: 40_000 }));
+  await page.locator(".tiles .panel", { hasText: "Longest wait" }).getByText("in the last 40.0 s").waitFor();
+  await page.unrouteAll({ behavior: "wait" });
 }
 
 async function testHungGateway() {
@@ -78,15 +87,18 @@ async function testSearch() {
   await clickButton("Search");
   await getPanel("Requests").getByText("None.").waitFor();
   await page.getByLabel("Request id").fill(` ${request.id.slice(0, 8)} `);
-  await page.getByLabel("Release").fill(` ${request.release} `);
+  await page.getByLabel("Release").fill(` ${request.release}`);
+  await clickButton("Search");
+  await getPanel("Requests").getByText("begins or ends with a space").waitFor();
+  await page.getByLabel("Release").fill(request.release);
   await clickButton("Search");
   await row.waitFor();
 
   await failCalls(/\/v1\/requests\?/);
   await clickButton("Search");
-  await waitForError("injected failure");
+  await waitForError(INJECTED_DETAIL);
   await waitForPolls();
-  assert.match(await page.getByRole("alert").innerText(), /injected failure/);
+  await waitForError(INJECTED_DETAIL);
   assert.equal(await row.count(), 0);
   await page.unrouteAll({ behavior: "wait" });
   await row.waitFor();
@@ -96,9 +108,11 @@ async function testSearch() {
 async function testSignature() {
   await getRows("Requests").getByRole("link").first().click();
   await getPanel("Signature").getByText(request.signature).waitFor();
-  const download = page.waitForEvent("download");
-  await clickButton("Download");
-  await (await download).saveAs(join(downloadDirectory, (await download).suggestedFilename()));
+  await saveDownload(page.getByRole("button", { name: "Download" }), (fileName) => join(downloadDirectory, fileName));
+  const payloadPath = join(downloadDirectory, "payload");
+  await saveDownload(getPanel("Statement").getByRole("button"), () => payloadPath);
+  await getPanel("Statement").getByText(`sha256:${createHash("sha256").update(await readFile(payloadPath)).digest("hex")}`).waitFor();
+  await page.locator("dl", { hasText: /Token namepipelineToken revoked.*UTC/ }).waitFor();
   await inspectPage("signature");
   await page.goBack();
   await getRows("Requests").waitFor();

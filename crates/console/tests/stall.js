@@ -1,10 +1,12 @@
 // Follows a pending request to its cause: six members are offline. One gateway is down too.
 
 import assert from "node:assert/strict";
-import { getPanel, getRows, input, inspectPage, openView, page, runTests, signIn, waitForError } from "./driver.js";
+import {
+  changeResponses, getPanel, getRows, input, inspectPage, openView, page, runTests, signIn, waitForError, waitForValue,
+} from "./driver.js";
 
-/** @type {{url: string, token: string}} */
-const { url, token } = input;
+/** @type {{url: string, token: string, peerPid: number, coordinatorPids: number[]}} */
+const { url, token, peerPid, coordinatorPids } = input;
 
 async function testStalledGroup() {
   await page.goto(url);
@@ -15,7 +17,7 @@ async function testStalledGroup() {
   await getPanel("Problems").getByRole("link", { name: "group-0" }).click();
   const offlineRows = getRows("Members").filter({ hasText: /offline.*UTC/ });
   await offlineRows.nth(5).waitFor();
-  assert.deepEqual((await offlineRows.getByRole("link").allTextContents()).sort(), [0, 1, 2, 3, 4, 5].map((index) => `signer-${index}`));
+  await waitForValue(async () => (await offlineRows.getByRole("link").allTextContents()).sort(), [0, 1, 2, 3, 4, 5].map((index) => `signer-${index}`));
   await inspectPage("stalled-group");
   await page.getByRole("main").getByRole("link", { name: "Requests" }).click();
   await getRows("Requests").filter({ hasText: "pending" }).getByRole("link").first().click();
@@ -46,7 +48,7 @@ async function testMissingLeaderReport() {
   const cluster = {
     connected_signer_count: 0, coordinators: [], slow_signers: [], offline_gateways: {}, offline_signers: {}, stalled_groups: {},
   };
-  await page.route(/\/v1\/status/, async (route) => route.fulfill({ json: { ...await (await route.fetch()).json(), cluster } }));
+  await changeResponses(/\/v1\/status/, (status) => ({ ...status, cluster, has_leader_report: false, has_coordinator_report: false }));
   await openView("Overview");
   await page.reload();
   assert.equal(await getPanel("Groups by spare members").getByRole("link").innerText(), "unknown");
@@ -55,4 +57,29 @@ async function testMissingLeaderReport() {
   await page.unrouteAll({ behavior: "wait" });
 }
 
-await runTests([testStalledGroup, testRequestViewsDuringOutage, testPendingRowFinishes, testMissingLeaderReport]);
+/** The other running gateway is paused, so that this one has no majority. */
+async function testElection() {
+  await openView("Overview");
+  const leader = page.locator(".tiles .panel", { hasText: "Leader" }).locator("strong");
+  await leader.getByText("gateway-").waitFor();
+  process.kill(peerPid, "SIGSTOP");
+  await waitForError("this gateway cannot confirm that its state is current: no leader is known");
+  await leader.getByText("–").waitFor();
+  await inspectPage("no-leader");
+  process.kill(peerPid, "SIGCONT");
+  await leader.getByText("gateway-").waitFor();
+  await page.getByRole("alert").waitFor({ state: "hidden" });
+}
+
+async function testMissingCoordinators() {
+  for (const pid of coordinatorPids) process.kill(pid, "SIGSTOP");
+  await getPanel("Problems").getByText("Every coordinator is disconnected").waitFor();
+  await getPanel("Slow members").getByText("Unknown").waitFor();
+  await inspectPage("no-coordinator");
+  for (const pid of coordinatorPids) process.kill(pid, "SIGCONT");
+  await getPanel("Slow members").getByText("None.").or(getRows("Slow members").first()).waitFor();
+}
+
+await runTests([
+  testStalledGroup, testRequestViewsDuringOutage, testPendingRowFinishes, testMissingLeaderReport, testElection, testMissingCoordinators,
+]);

@@ -18,6 +18,9 @@ const MAX_STALLED_GROUP_COUNT: usize = 1024;
 const MIN_STALL_TIME: Duration = Duration::from_secs(5);
 /// The link of a stopped process stays open, but its heartbeats end.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Outlasts a dialer's longest backoff and its handshake. For this long after a node's start or
+/// return, its lack of a link or a reply says nothing about the peer.
+pub(crate) const RECONNECT_PERIOD: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Reports {
@@ -28,6 +31,8 @@ pub(crate) struct Reports {
 
 #[derive(Default)]
 struct CoordinatorReport {
+    /// The first and the last message since the coordinator was last disconnected or silent.
+    heard_period: Option<(Duration, Duration)>,
     ready_signer_count: u32,
     slow_signers: Vec<SlowSigner>,
     /// For each group whose last failure here was `Unable`, when that arrived.
@@ -48,31 +53,31 @@ impl Reports {
         sender: PublicKey,
         message: &CoordinatorToGateway,
     ) {
+        let now = context.now.monotonic;
+        let coordinator = self.coordinators.entry(sender).or_default();
+        let heard_since = match coordinator.heard_period {
+            Some((first, last)) if now < last + HEARTBEAT_TIMEOUT => first,
+            _ => now,
+        };
+        coordinator.heard_period = Some((heard_since, now));
+        let may_lack_links = now < heard_since + RECONNECT_PERIOD;
         match message {
             CoordinatorToGateway::Heartbeat { ready_signer_count }
             | CoordinatorToGateway::Status {
                 ready_signer_count, ..
-            } => {
-                self.coordinators
-                    .entry(sender)
-                    .or_default()
-                    .ready_signer_count = *ready_signer_count;
-            }
+            } => coordinator.ready_signer_count = *ready_signer_count,
             CoordinatorToGateway::SlowSigners(signers) => {
-                self.coordinators.entry(sender).or_default().slow_signers =
+                coordinator.slow_signers =
                     Vec::from_iter(signers.iter().copied().take(MAX_SLOW_SIGNER_COUNT));
             }
-            CoordinatorToGateway::Unable { request_id } => {
+            CoordinatorToGateway::Unable { request_id } if !may_lack_links => {
                 if let Some(request) = context.reader.get_pending_request(request_id) {
-                    (self.coordinators.entry(sender).or_default().rejection_times)
-                        .insert(request.header.group.clone(), context.now.monotonic);
+                    (coordinator.rejection_times).insert(request.header.group.clone(), now);
                 }
             }
             CoordinatorToGateway::PolicyDeclined { request_id, .. } => {
-                if let Some(report) = self.coordinators.get_mut(&sender)
-                    && let Some(request) = context.reader.get_pending_request(request_id)
-                {
-                    report.rejection_times.remove(&request.header.group);
+                if let Some(request) = context.reader.get_pending_request(request_id) {
+                    coordinator.rejection_times.remove(&request.header.group);
                 }
             }
             CoordinatorToGateway::Blocked {
@@ -86,16 +91,15 @@ impl Reports {
                 let Some(request) = context.reader.get_pending_request(request_id) else {
                     return;
                 };
-                if let Some(report) = self.coordinators.get_mut(&sender) {
-                    report.rejection_times.remove(&request.header.group);
-                }
+                coordinator.rejection_times.remove(&request.header.group);
+                let filter_absence = |mask: u64| if may_lack_links { 0 } else { mask };
                 let report = FailureReport {
                     sender,
-                    received_at: context.now.monotonic,
+                    received_at: now,
                     masks: [
-                        (OutageKind::Offline, *offline_mask),
+                        (OutageKind::Offline, filter_absence(*offline_mask)),
                         (OutageKind::Declining, *declined_mask),
-                        (OutageKind::Silent, *silent_mask),
+                        (OutageKind::Silent, filter_absence(*silent_mask)),
                     ],
                     decline_reasons: decline_reasons
                         .iter()

@@ -1,12 +1,12 @@
 //! Request counts and recent waits for each group, for display only. They are in memory, and cover
 //! what this replica has applied since it loaded its state.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Instant};
 
 use foldhash::HashMap;
 use frostproof_protocol::Name;
 
-use crate::{Outcome, PendingLoad, RequestHeader, RequestResult, StoreReader, TokenScope};
+use crate::{Outcome, PendingLoad, RequestHeader, RequestResult, StoreReader, TokenScope, Totals};
 
 /// The period of the signature rate and the quantiles. It exceeds a monitor's polling interval.
 pub const RATE_WINDOW_MS: u64 = 5_000;
@@ -15,6 +15,8 @@ pub const MAXIMUM_WINDOW_MS: u64 = 300_000;
 
 #[derive(Default)]
 pub(crate) struct Activity {
+    /// When a state with finished requests was loaded. Their waits are not known here.
+    loaded_at: Option<Instant>,
     groups: HashMap<Name, GroupActivity>,
     /// The signed requests within [`RATE_WINDOW_MS`] of the last one.
     signatures: VecDeque<(Name, Wait)>,
@@ -50,13 +52,24 @@ pub struct ActivitySummary {
     pub refused_count: u64,
     pub pending: PendingLoad,
     pub oldest_pending_unix_ms: Option<u64>,
-    /// Of the requests that were signed within [`RATE_WINDOW_MS`], in no order.
+    /// [`RATE_WINDOW_MS`], or the time since the state was loaded if that is shorter.
+    pub rate_period_ms: u64,
+    /// Of the requests that were signed within `rate_period_ms`, in no order.
     pub recent_waits_ms: Vec<u64>,
-    /// Of the requests that are pending, or finished within [`MAXIMUM_WINDOW_MS`].
+    /// [`MAXIMUM_WINDOW_MS`], or the time since the state was loaded if that is shorter.
+    pub max_wait_period_ms: u64,
+    /// Of the requests that are pending, or finished within `max_wait_period_ms`.
     pub max_wait_ms: Option<u64>,
 }
 
 impl Activity {
+    pub(crate) fn new(totals: &Totals) -> Self {
+        Self {
+            loaded_at: (totals.signed_count + totals.refused_count > 0).then(Instant::now),
+            ..Self::default()
+        }
+    }
+
     pub(crate) fn record_outcome(&mut self, header: &RequestHeader, outcome: &Outcome) {
         let end_unix_ms = outcome.finished_at_unix_ms;
         let wait = Wait {
@@ -93,8 +106,17 @@ impl StoreReader {
     pub fn summarize_activity(&self, scope: &TokenScope, now_unix_ms: u64) -> ActivitySummary {
         let is_visible = scope.create_filter();
         let working_set = self.lock();
-        let Activity { groups, signatures } = &working_set.activity;
-        let mut summary = ActivitySummary::default();
+        let Activity {
+            loaded_at,
+            groups,
+            signatures,
+        } = &working_set.activity;
+        let observed_ms = loaded_at.map_or(u64::MAX, |at| at.elapsed().as_millis() as u64 + 1);
+        let mut summary = ActivitySummary {
+            rate_period_ms: RATE_WINDOW_MS.min(observed_ms),
+            max_wait_period_ms: MAXIMUM_WINDOW_MS.min(observed_ms),
+            ..ActivitySummary::default()
+        };
 
         let mut headers =
             (working_set.pending_order.values()).map(|id| &working_set.pending[id].request.header);
@@ -115,7 +137,7 @@ impl StoreReader {
             summary.signed_count += group.signed_count;
             summary.refused_count += group.refused_count;
             let longest = (group.longest_waits.iter())
-                .find(|wait| wait.is_within(MAXIMUM_WINDOW_MS, now_unix_ms));
+                .find(|wait| wait.is_within(summary.max_wait_period_ms, now_unix_ms));
             summary.max_wait_ms = summary
                 .max_wait_ms
                 .max(longest.map(|wait| wait.duration_ms));
@@ -125,7 +147,9 @@ impl StoreReader {
             summary.refused_count = working_set.totals.refused_count;
         }
         summary.recent_waits_ms = (signatures.iter())
-            .filter(|(id, wait)| wait.is_within(RATE_WINDOW_MS, now_unix_ms) && is_visible(id))
+            .filter(|(id, wait)| {
+                wait.is_within(summary.rate_period_ms, now_unix_ms) && is_visible(id)
+            })
             .map(|(_, wait)| wait.duration_ms)
             .collect();
         summary

@@ -75,7 +75,9 @@ impl ClusterView {
     }
 
     pub fn has_coordinator(&self) -> bool {
-        self.coordinators.iter().any(|entry| entry.is_connected)
+        self.coordinators
+            .iter()
+            .any(|entry| entry.is_connected && !entry.is_banned)
     }
 
     pub fn get_availability<'a>(

@@ -9,7 +9,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::{
     BanRecord, CaseAnswers, CaseKey, CaseRecord, EditionHead, ExclusionRecord, GroupBinding,
-    LoadTable, Outcome, Request, RequestOrigin, RetentionPolicy, TokenRecord, Totals,
+    LoadTable, Outcome, Request, RequestOrigin, RetentionPolicy, TokenRecord, TokenScope, Totals,
     activity::Activity,
     backend::{Backend, Order},
     enrollments::EnrollmentCache,
@@ -106,6 +106,7 @@ impl WorkingSet {
         let reader = Transaction::new(backend);
         let mut working_set = Self {
             totals,
+            activity: Activity::new(&totals),
             group_bindings: load_group_bindings(backend, &totals)?,
             edition_head: watch::Sender::new(reader.read(&Table::EditionHead.get_prefix())?),
             running_time: Arc::new(RunningTime::load(&reader)?),
@@ -144,6 +145,10 @@ impl WorkingSet {
         }
         let tokens: Vec<Option<Arc<TokenRecord>>> =
             reader.read_prefix(Table::Token.get_prefix())?;
+        // A restore or a snapshot brings tokens whose addition this gateway has not logged.
+        for token in (tokens.iter().flatten()).filter(|token| token.scope == TokenScope::Admin) {
+            tracing::info!(token_id = token.id, name = ?token.name, "loaded an admin token");
+        }
         let expiries: Vec<(Hash, u64)> = reader.read_prefix(Table::TokenExpiry.get_prefix())?;
         exclusions
             .into_iter()

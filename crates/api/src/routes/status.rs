@@ -8,7 +8,7 @@ use std::{
 use axum::{Json, extract::State, http::header, response::IntoResponse};
 use frostproof_node::{METRICS_CONTENT_TYPE, encode_metrics, get_unix_ms};
 use frostproof_protocol::Name;
-use frostproof_store::{ClusterView, RATE_WINDOW_MS};
+use frostproof_store::ClusterView;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -47,7 +47,7 @@ pub(super) struct Status {
     now_unix_ms: u64,
     /// Always 0. Without it, the `sign` command of release 0.3.0 would trust one clock.
     earliest_now_unix_ms: u64,
-    /// True for a token with a list of groups: finished requests are counted from this gateway's start.
+    /// True for a token with a list of groups: finished requests are counted from when this gateway loaded its state.
     is_counted_from_start: bool,
     /// Whether retention has deleted a request of any group.
     has_deleted_requests: bool,
@@ -62,11 +62,17 @@ pub(super) struct Status {
     /// From acceptance to the signature, of the requests that were signed in the last 5 s.
     p50_wait_ms: Option<u64>,
     p99_wait_ms: Option<u64>,
-    /// Of the requests that are pending, or finished in the last 5 min.
+    /// Of the requests that are pending, or finished within `max_wait_period_ms`.
     max_wait_ms: Option<u64>,
+    /// 5 min, or less after this gateway has started or has installed a snapshot.
+    max_wait_period_ms: u64,
     open_case_count: usize,
     exclusion_count: usize,
     banned_coordinator_count: usize,
+    /// While it is false, `cluster` is empty and `unavailable_group_count` counts only exclusions and retirements.
+    has_leader_report: bool,
+    /// Whether the leader hears a coordinator that is not banned. While it is false, `slow_signers` and `stalled_groups` are unknown.
+    has_coordinator_report: bool,
     /// What the leader observes: `connected_signer_count`, `coordinators`, `slow_signers`,
     /// `offline_gateways`, `offline_signers` and `stalled_groups`.
     #[schema(value_type = Object)]
@@ -171,10 +177,11 @@ pub(super) async fn get_status(
         pending_request_count: activity.pending.request_count,
         pending_bytes: activity.pending.size_bytes,
         oldest_pending_unix_ms: activity.oldest_pending_unix_ms,
-        signatures_per_second: waits_ms.len() as f64 * 1000.0 / RATE_WINDOW_MS as f64,
+        signatures_per_second: waits_ms.len() as f64 * 1000.0 / activity.rate_period_ms as f64,
         p50_wait_ms: get_percentile(50),
         p99_wait_ms: get_percentile(99),
         max_wait_ms: activity.max_wait_ms,
+        max_wait_period_ms: activity.max_wait_period_ms,
         open_case_count,
         exclusion_count: reader.read_exclusions(|records| {
             records
@@ -183,6 +190,8 @@ pub(super) async fn get_status(
                 .count()
         }),
         banned_coordinator_count: reader.list_bans().len(),
+        has_leader_report: view.is_reported(),
+        has_coordinator_report: view.has_coordinator(),
         cluster,
     })
 }

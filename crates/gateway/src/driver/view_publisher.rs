@@ -11,13 +11,13 @@ use frostproof_replication::{Replica, Status};
 use frostproof_store::{ClusterView, Outage};
 use tokio::sync::watch;
 
-use crate::{Gateway, Now, reports::create_offline_outage};
+use crate::{
+    Gateway, Now,
+    reports::{RECONNECT_PERIOD, create_offline_outage},
+};
 
 /// Also how long a leader or a follower must be missing before the view shows it.
 const PUBLICATION_INTERVAL: Duration = Duration::from_secs(1);
-/// Outlasts a dialer's longest backoff and its handshake. For this long after the gateway's start,
-/// a missing link says nothing about the peer.
-const RECONNECT_PERIOD: Duration = Duration::from_secs(5);
 
 pub(super) struct ViewPublisher {
     replica: Replica,

@@ -9,6 +9,9 @@ use crate::{
     harness::{Harness, NO_DEADLINE},
 };
 
+/// Until it has passed, a coordinator may lack members only because it has just started.
+const RECONNECT_PERIOD_MS: u64 = 5000;
+
 fn find_obstacle(harness: &mut Harness) -> Option<&'static str> {
     let view = harness.gateway.create_cluster_view(harness.get_now());
     let group = harness.manifest.get_group("group-1").unwrap();
@@ -69,8 +72,44 @@ fn stopped_coordinators_are_not_connected_and_blame_no_member() {
 }
 
 #[test]
+fn returning_coordinator_blames_no_member_before_its_signers_can_reconnect() {
+    for (reply, expected) in [
+        (Reply::SixMembersAreOffline, "members_unavailable"),
+        (Reply::SixMembersAreSilent, "members_unavailable"),
+        (Reply::Unable, "no_coordinator"),
+    ] {
+        let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+        harness.submit_request("group-1", "a", NO_DEADLINE);
+        model.run(&mut harness, 1000, |_, _| Reply::Sign {
+            latency_ms: 3_600_000,
+        });
+        harness.elapsed *= 60;
+        harness.process_outputs();
+        assert_eq!(find_obstacle(&mut harness), Some("no_coordinator"));
+        for _ in 0..9 {
+            model.run(&mut harness, 500, |_, _| reply);
+            assert_eq!(find_obstacle(&mut harness), None);
+        }
+        model.run(&mut harness, 20_000, |_, _| reply);
+        assert_eq!(find_obstacle(&mut harness), Some(expected));
+    }
+}
+
+#[test]
+fn banned_coordinator_does_not_count_as_connected() {
+    let mut harness = Harness::new();
+    harness.advance_clock(100);
+    let mut view = harness.gateway.create_cluster_view(harness.get_now());
+    assert!(view.has_coordinator());
+    (view.coordinators.iter_mut()).for_each(|entry| entry.is_banned = true);
+    assert!(!view.has_coordinator());
+}
+
+#[test]
 fn group_that_every_coordinator_rejects_cannot_sign() {
     let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    model.run(&mut harness, RECONNECT_PERIOD_MS, |_, _| SIGN);
+    harness.accepted_at_unix_ms = harness.get_now().unix_ms;
     harness.submit_request("group-1", "a", NO_DEADLINE);
     for (reply, duration_ms, expected) in [
         (Reply::Unable, 4000, None),
@@ -87,6 +126,8 @@ fn group_that_every_coordinator_rejects_cannot_sign() {
 #[test]
 fn policy_refusal_shows_that_a_coordinator_has_learned_the_group() {
     let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    model.run(&mut harness, RECONNECT_PERIOD_MS, |_, _| SIGN);
+    harness.accepted_at_unix_ms = harness.get_now().unix_ms;
     for key in ["a", "b"] {
         harness.submit_request("group-1", key, NO_DEADLINE);
     }

@@ -13,6 +13,7 @@ pub const ROUND_TRIP_MS: u64 = 80;
 pub enum Reply {
     Sign { latency_ms: u64 },
     SixMembersDecline,
+    SixMembersAreOffline,
     SixMembersAreSilent,
     SixMembersDeclineByPolicy,
     ReplayPolicyDeclines,
@@ -77,7 +78,7 @@ impl CoordinatorModel {
                 let get_mask = |expected| if reply == expected { 0b11_1111 } else { 0 };
                 let message = CoordinatorToGateway::Blocked {
                     request_id: dispatch.1.request_id,
-                    offline_mask: 0,
+                    offline_mask: get_mask(Reply::SixMembersAreOffline),
                     declined_mask: get_mask(Reply::SixMembersDecline),
                     silent_mask: get_mask(Reply::SixMembersAreSilent),
                     declines: Vec::new(),

@@ -16,7 +16,7 @@ use crate::support::{TestCluster, create_request};
 
 const GATEWAYS: [&str; 3] = ["gateway-0", "gateway-1", "gateway-2"];
 
-fn connect(cluster: &TestCluster, token: &str) -> Client {
+pub(super) fn connect(cluster: &TestCluster, token: &str) -> Client {
     Client::new(ClientOptions::new(
         &cluster.cluster.gateway_urls,
         Some(token),
@@ -188,6 +188,13 @@ async fn last_surviving_disk_is_restored_and_its_admin_token_recovered() {
     assert_revoked(&cluster, &cluster.cluster.token).await;
     let mut config = load_config(&cluster, GATEWAYS[2]);
     let client = connect(&cluster, &recover_admin_token(&config).await.unwrap());
+    let tokens = client.list_tokens().await.unwrap();
+    assert_eq!(tokens.len(), 2, "the restored and the recovered token");
+    for token in tokens {
+        wait_for_log_line(&cluster, GATEWAYS[0], &token.id)
+            .await
+            .unwrap();
+    }
     assert_eq!(
         client.sign(&request, WAIT_TIMEOUT).await.unwrap().signature,
         signed.signature

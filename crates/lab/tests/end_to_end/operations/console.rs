@@ -1,5 +1,6 @@
 use std::{cell::Cell, fs, time::Duration};
 
+use frostproof::cluster::NodeRole;
 use frostproof_check::{Checker, Outcome};
 use frostproof_client::TokenScope;
 use frostproof_formats::encode_signature_file;
@@ -94,9 +95,18 @@ async fn stock_tool_chromium_follows_an_incident_behind_a_proxy() {
             .try_for_each(|name| cluster.pause_node(name))
     };
     let mut request = create_request("group-1", "stalled");
-    request.release = Some("1.3.0".to_owned());
+    request.release = Some("1.3.0 ".to_owned());
     pause_members().unwrap();
-    client.submit(&request, WAIT_TIMEOUT).await.unwrap();
+    let pipeline = client
+        .issue_token("pipeline", &TokenScope::AllGroups)
+        .await
+        .unwrap();
+    let pipeline_client = super::backups::connect(&cluster, &pipeline.token);
+    pipeline_client
+        .submit(&request, WAIT_TIMEOUT)
+        .await
+        .unwrap();
+    client.revoke_token(&pipeline.id).await.unwrap();
     tokio::time::sleep(Duration::from_secs(2)).await;
     paused_names
         .iter()
@@ -158,7 +168,21 @@ async fn stock_tool_chromium_finds_the_cause_of_a_stall() {
         .submit(&create_request("group-0", "stalled"), WAIT_TIMEOUT)
         .await
         .unwrap();
-    let input = json!({"url": cluster.cluster.gateway_urls[0], "token": cluster.cluster.token});
+    let get_pid = |name: &str| {
+        cluster
+            .cluster
+            .nodes
+            .iter()
+            .find(|node| *node.name == *name)
+            .unwrap()
+            .pid
+    };
+    let input = json!({
+        "url": cluster.cluster.gateway_urls[0],
+        "token": cluster.cluster.token,
+        "peerPid": get_pid("gateway-1"),
+        "coordinatorPids": Vec::from_iter(cluster.list_node_names(NodeRole::Coordinator).into_iter().map(get_pid)),
+    });
     let script = get_repository_path("crates/console/tests/stall.js");
     run_command("node", &[&script, &input.to_string()]).unwrap();
 }

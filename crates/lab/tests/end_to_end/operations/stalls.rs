@@ -4,11 +4,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use frostproof::cluster::NodeRole;
+use frostproof_client::{Client, ClientOptions};
 use frostproof_lab::{
     harness::{WAIT_TIMEOUT, wait_until},
     http::create_client_builder,
 };
 use frostproof_node::get_unix_ms;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::support::{TestCluster, create_request};
@@ -196,5 +198,32 @@ async fn restarted_gateways_report_no_outage_until_signers_could_reconnect() -> 
     };
     wait_until("the groups are unavailable", find_outage).await?;
     assert!(restarted_at.elapsed() >= Duration::from_secs(5));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restarted_gateway_states_the_period_of_its_longest_wait() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let options = ClientOptions::new(
+        &cluster.cluster.gateway_urls[..1],
+        Some(&cluster.cluster.token),
+    );
+    let client = Client::new(options)?;
+    let get_period_ms = async || {
+        let status = client.get_status().await?;
+        anyhow::Ok(status.other_fields["max_wait_period_ms"].as_u64().unwrap())
+    };
+    client
+        .sign(&create_request("group-0", "release"), WAIT_TIMEOUT)
+        .await?;
+    assert_eq!(get_period_ms().await?, 300_000);
+    cluster.supervise(|supervisor| supervisor.send_signal("gateway-0", Signal::TERM))?;
+    wait_until("the gateway has stopped", async || {
+        Ok(cluster.reap_exited_nodes().pop())
+    })
+    .await?;
+    let restarted_at = Instant::now();
+    cluster.restart_node("gateway-0")?;
+    assert!(u128::from(get_period_ms().await?) <= restarted_at.elapsed().as_millis());
     Ok(())
 }
