@@ -132,6 +132,14 @@ tests:
         exp_samples: [{value: 1}]
   - interval: 1m
     input_series:
+      - {series: 'frostproof_signer_disk_low{instance="a"}', values: 0x40 1x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofSignerDiskLow}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofSignerDiskLow",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'frostproof_signer_audit_log_errors_total{instance="a"}', values: 0x40 1+1x40}
     alert_rule_test: [{eval_time: 40m, alertname: FrostproofSignerAuditLogFailing}]
     promql_expr_test:

@@ -144,3 +144,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write its audit log"
           description: "It declines every round until the disk accepts writes."
+      - alert: FrostproofSignerDiskLow
+        expr: frostproof_signer_disk_low == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is below limits.min_free_disk_bytes"
+          description: "It declines coordinators that write a disproportionate part of its audit log. Move the oldest segments away."

@@ -56,6 +56,14 @@ pub struct Limits {
     pub bytes_per_second: u32,
     pub initial_pool_size: NonZeroU16,
     pub nonce_lifetime_seconds: NonZeroU32,
+    /// Below this, a coordinator that writes too much of the audit log is declined. Release 0.3.0
+    /// rejects the field.
+    #[serde(skip_serializing_if = "is_default_min_free_disk_bytes")]
+    pub min_free_disk_bytes: u64,
+}
+
+fn is_default_min_free_disk_bytes(value: &u64) -> bool {
+    *value == Limits::default().min_free_disk_bytes
 }
 
 impl Default for Limits {
@@ -65,6 +73,7 @@ impl Default for Limits {
             bytes_per_second: 256 << 20,
             initial_pool_size: const { NonZeroU16::new(128).unwrap() },
             nonce_lifetime_seconds: const { NonZeroU32::new(600).unwrap() },
+            min_free_disk_bytes: 1 << 30,
         }
     }
 }

@@ -188,6 +188,9 @@ impl State {
             .storage
             .is_available(self.clock.get_instant(now.monotonic));
         self.signer.set_audit_log_available(is_available);
+        if let Some(free_bytes) = self.environment.storage.take_free_disk_bytes() {
+            self.signer.set_free_disk_bytes(free_bytes);
+        }
         now
     }
 

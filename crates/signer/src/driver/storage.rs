@@ -13,7 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use frostproof_node::get_unix_ms;
+use frostproof_node::{get_free_disk_bytes, get_unix_ms};
 use frostproof_protocol::{PublicKey, RoundHeader, Signed};
 use frostproof_provision::files::{Access, replace_file};
 use prometheus_client::metrics::counter::Counter;
@@ -29,6 +29,8 @@ const EVIDENCE_DIRECTORY: &str = "evidence";
 /// The log counts as blocked while a write has been outstanding for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The free space is measured after a write, at most this often.
+const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The log counts as blocked from this many queued records, so rounds add no more.
 const MAX_QUEUED_RECORD_COUNT: usize = 1 << 16;
 
@@ -59,6 +61,8 @@ struct State {
     busy_since: Option<Instant>,
     synced_batch_number: u64,
     waker: Option<Waker>,
+    /// A measurement that the state machine has not received.
+    free_disk_bytes: Option<u64>,
     /// The last sync was too short to need the standby thread.
     is_disk_fast: bool,
     /// The log is to be opened or extended.
@@ -110,6 +114,7 @@ impl Storage {
                 operator_key,
                 writer: None,
                 header_file: None,
+                next_disk_check_at: Instant::now(),
                 batch: Batch::default(),
             }),
             calls,
@@ -134,6 +139,10 @@ impl Storage {
         !state.has_failed
             && state.queued.get_record_count() < MAX_QUEUED_RECORD_COUNT
             && (state.busy_since).is_none_or(|since| now < since + STALL_TIMEOUT)
+    }
+
+    pub fn take_free_disk_bytes(&self) -> Option<u64> {
+        self.0.lock_state().free_disk_bytes.take()
     }
 
     /// Returns the last durable batch. If a later one is queued, the end of its write wakes `waker`.
@@ -203,6 +212,7 @@ struct Files {
     operator_key: PublicKey,
     writer: Option<LogWriter>,
     header_file: Option<HeaderFile>,
+    next_disk_check_at: Instant,
     /// Taken from the queue, and not yet durable.
     batch: Batch,
 }
@@ -264,7 +274,8 @@ impl Shared {
             (files.batch.evidence_files).append(&mut state.queued.evidence_files);
         }
         drop(state);
-        let result = self.write_batch(files, is_records_only);
+        let result =
+            (self.write_batch(files, is_records_only)).inspect(|()| self.measure_free_space(files));
         let mut state = self.lock_state();
         state.busy_since = None;
         state.is_disk_fast &= result.is_ok();
@@ -282,6 +293,19 @@ impl Shared {
             }
         }
         result.is_ok()
+    }
+
+    fn measure_free_space(&self, files: &mut Files) {
+        if Instant::now() < files.next_disk_check_at {
+            return;
+        }
+        files.next_disk_check_at = Instant::now() + DISK_CHECK_INTERVAL;
+        match get_free_disk_bytes(&files.data_dir.join(AUDIT_DIRECTORY)) {
+            Ok(free_bytes) => self.lock_state().free_disk_bytes = Some(free_bytes),
+            Err(error) => {
+                tracing::warn!(%error, "cannot read the free space of the audit log's disk")
+            }
+        }
     }
 
     /// Removes from the batch what has become durable.

@@ -14,6 +14,9 @@ use crate::audit::{Event, Record, StatementSummary};
 const MAX_BUFFERED_RECORD_COUNT: usize = 1024;
 /// An endless replay of one statement adds one record per period.
 const REPEAT_PERIOD: Duration = Duration::from_secs(60);
+/// About the size of a `Signed` or `Declined` line without its names, and of a `Repeated` line.
+const STATEMENT_RECORD_BYTES: usize = 700;
+const REPEAT_RECORD_BYTES: usize = 250;
 
 pub(super) struct AuditBuffer {
     records: Vec<Record>,
@@ -55,15 +58,17 @@ impl AuditBuffer {
         self.header_batch_number = self.batch_number;
     }
 
-    /// Returns the number of the batch with which the record of `statement` and all headers are durable.
+    /// Returns the number of the batch with which the record of `statement` and all headers are durable,
+    /// and an estimate of the bytes that this call adds to the log.
     pub fn record_statement(
         &mut self,
         now: Time,
         key: (StatementKey, Option<PolicyReason>),
         statement: StatementSummary,
         round_count: usize,
-    ) -> u64 {
+    ) -> (u64, u64) {
         let (_, decline_reason) = key;
+        let mut byte_count = 0;
         let recorded_batch_number = self.recent_statements.get(&key).copied();
         let repeat_count = round_count - usize::from(recorded_batch_number.is_none());
         if repeat_count > 0 {
@@ -72,11 +77,16 @@ impl AuditBuffer {
                 statement.statement_hash,
                 decline_reason,
             );
-            *self.repeat_counts.entry(key).or_default() += repeat_count as u64;
+            *self.repeat_counts.entry(key).or_insert_with(|| {
+                byte_count += REPEAT_RECORD_BYTES;
+                0
+            }) += repeat_count as u64;
             (self.repeat_deadline).get_or_insert(now.monotonic + REPEAT_PERIOD);
         }
         if recorded_batch_number.is_none() {
             self.recent_statements.insert(key, self.batch_number);
+            byte_count +=
+                STATEMENT_RECORD_BYTES + statement.names.iter().map(String::len).sum::<usize>();
             let event = match decline_reason {
                 None => Event::Signed { statement },
                 Some(reason) => Event::Declined { reason, statement },
@@ -86,9 +96,11 @@ impl AuditBuffer {
         if self.repeat_counts.len() > RECENT_STATEMENT_COUNT {
             self.record_repeats(now);
         }
-        recorded_batch_number
-            .unwrap_or(self.batch_number)
-            .max(self.header_batch_number)
+        let batch_number = recorded_batch_number.unwrap_or(self.batch_number);
+        (
+            batch_number.max(self.header_batch_number),
+            byte_count as u64,
+        )
     }
 
     pub fn record_repeats(&mut self, now: Time) {

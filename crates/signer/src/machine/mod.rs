@@ -6,6 +6,7 @@
 //! slices by `handle_timeout`, so a timeout is due at once while work remains.
 
 mod audit_buffer;
+mod audit_quota;
 mod envelope;
 mod evidence_sync;
 mod grace_nonces;
@@ -43,6 +44,7 @@ use rayon::ThreadPool;
 pub(crate) use self::headers::{MAX_HEADER_COUNT, MIN_HEADER_COUNT};
 use self::{
     audit_buffer::AuditBuffer,
+    audit_quota::AuditQuota,
     evidence_sync::EvidenceSync,
     headers::HeaderHistory,
     hook_queue::HookQueue,
@@ -156,6 +158,7 @@ pub struct Signer {
     rate_limiter: Option<RateLimiter>,
     share_queue: ShareQueue,
     audit_buffer: AuditBuffer,
+    audit_quota: AuditQuota,
     is_audit_log_available: bool,
 
     /// The last term that each connected gateway announced.
@@ -205,6 +208,7 @@ impl Signer {
             rate_limiter: None,
             share_queue: ShareQueue::default(),
             audit_buffer: AuditBuffer::new(),
+            audit_quota: AuditQuota::default(),
             is_audit_log_available: true,
             gateway_terms: BTreeMap::new(),
             deferred_listings: BTreeMap::new(),

@@ -97,8 +97,14 @@ impl Signer {
 
     /// Declines the rounds that fail `check_round`, and returns the others.
     fn check_batch(&mut self, mut batch: RoundBatch) -> Option<RoundBatch> {
+        let active_coordinators = self.links.keys().filter(|key| !self.bans.contains_key(key));
+        let is_over_quota = (self.audit_quota).check_exceeded(
+            self.now.monotonic,
+            &batch.owner.coordinator,
+            active_coordinators,
+        );
         batch.rounds.retain(|round| {
-            (self.check_round(round))
+            (self.check_round(round, is_over_quota))
                 .inspect_err(|reason| {
                     self.decline_round(batch.owner.coordinator, &round.request, *reason)
                 })
@@ -107,7 +113,7 @@ impl Signer {
         (!batch.rounds.is_empty()).then_some(batch)
     }
 
-    fn check_round(&self, round: &VerifiedRound) -> Result<(), DeclineReason> {
+    fn check_round(&self, round: &VerifiedRound, is_over_quota: bool) -> Result<(), DeclineReason> {
         let (coordinator, descriptor_hash) =
             (round.get_coordinator(), round.request.descriptor_hash);
         let mut member_indexes = round.request.commitments.iter().map(|(index, _)| *index);
@@ -122,7 +128,7 @@ impl Signer {
             .contains(round.get_own_commitment())
         {
             Err(DeclineReason::UnknownCommitment)
-        } else if !self.is_audit_log_available {
+        } else if !self.is_audit_log_available || is_over_quota {
             Err(DeclineReason::AuditLogUnavailable)
         } else {
             Ok(())
@@ -212,9 +218,10 @@ impl Signer {
             package_hash: batch.rounds[0].header.body.package_hash,
         };
         let key = (statement.get_key(), decline_reason);
-        let batch_number =
+        let (batch_number, byte_count) =
             self.audit_buffer
                 .record_statement(self.now, key, summary, batch.rounds.len());
+        (self.audit_quota).add_bytes(self.now.monotonic, batch.owner.coordinator, byte_count);
         self.schedule_flush();
         batch_number
     }

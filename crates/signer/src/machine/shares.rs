@@ -68,6 +68,19 @@ impl Signer {
         }
     }
 
+    /// Reports the free space of the audit log's file system.
+    pub fn set_free_disk_bytes(&mut self, free_bytes: u64) {
+        let is_low = free_bytes < self.limits.min_free_disk_bytes;
+        if is_low && self.audit_quota.low_free_bytes.is_none() {
+            tracing::warn!(
+                free_bytes,
+                "the audit log's disk is below limits.min_free_disk_bytes"
+            );
+        }
+        self.audit_quota.low_free_bytes = is_low.then_some(free_bytes);
+        self.metrics.disk_low.set(is_low.into());
+    }
+
     pub(super) fn start_audit_sync(&mut self) {
         if self.share_queue.has_approved_rounds() {
             self.flush_audit_records();

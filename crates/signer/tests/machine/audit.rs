@@ -1,6 +1,6 @@
 //! P10: a share leaves only after its audit record is durable.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use frostproof_signer::Output;
 
@@ -84,16 +84,79 @@ fn declines_a_held_share_when_the_log_fails() {
     assert!(harness.replies[0].replacement.is_some());
 }
 
-#[test]
-#[should_panic(expected = "known issue: each replay adds a record")]
-fn known_issue_cycle_of_replayed_authorizations_grows_the_audit_log() {
-    let (mut harness, statement_count) = (start_signer(), 4097);
-    for index in (0..statement_count).chain(0..10) {
-        expect_share(&request_share(&mut harness, 0, &index.to_string()));
+/// A 64th of this holds about 14 records.
+const LOW_FREE_BYTES: u64 = 64 * 10_000;
+
+fn start_with_coordinators(coordinator_count: usize, free_bytes: u64) -> Harness {
+    let peers = Peers::new(&DealerOptions {
+        coordinator_count,
+        ..DealerOptions::default()
+    });
+    let mut harness = Harness::start(Arc::new(peers), SignerOptions::default());
+    harness.signer.set_free_disk_bytes(free_bytes);
+    harness
+}
+
+/// Each of the coordinators in turn requests a statement of its own. Returns their numbers of shares.
+fn count_shares<const N: usize>(
+    harness: &mut Harness,
+    coordinator_indexes: [usize; N],
+    statement_indexes: Range<usize>,
+) -> [usize; N] {
+    let mut share_counts = [0; N];
+    for statement_index in statement_indexes {
+        for (count, index) in share_counts.iter_mut().zip(coordinator_indexes) {
+            let reply = request_share(harness, index, &format!("{index}-{statement_index}"));
+            match reply.outcome {
+                RoundOutcome::Share(_) => *count += 1,
+                _ => assert_declined(&reply, DeclineReason::AuditLogUnavailable),
+            }
+        }
         harness.advance_time(Duration::from_millis(1));
     }
-    assert!(
-        harness.audit_events.len() <= statement_count,
-        "known issue: each replay adds a record"
-    );
+    share_counts
+}
+
+#[test]
+fn cycle_of_replayed_authorizations_is_declined_once_the_disk_is_low_and_until_it_has_room() {
+    let mut harness = start_with_coordinators(2, u64::MAX);
+    assert_eq!(count_shares(&mut harness, [0], 0..4097), [4097]);
+    assert_eq!(count_shares(&mut harness, [0], 0..10), [10]);
+    harness.signer.set_free_disk_bytes(100 << 20);
+    assert_eq!(count_shares(&mut harness, [0, 1], 10..20), [0, 10]);
+    assert_eq!(harness.audit_events.len(), 4097 + 10 + 10);
+    assert_eq!(harness.metrics.disk_low.get(), 1);
+    harness.signer.set_free_disk_bytes(u64::MAX);
+    assert_eq!(count_shares(&mut harness, [0], 10..20), [10]);
+}
+
+#[test]
+fn two_coordinators_cannot_take_turns_at_filling_a_low_disk() {
+    let mut harness = start_with_coordinators(3, LOW_FREE_BYTES);
+    assert_eq!(count_shares(&mut harness, [0, 1], 0..100), [15, 15]);
+    assert_eq!(count_shares(&mut harness, [2], 0..30), [30]);
+    harness.advance_time(Duration::from_secs(59 * 60));
+    assert_eq!(count_shares(&mut harness, [2], 30..31), [0]);
+    harness.advance_time(Duration::from_secs(60));
+    assert_eq!(count_shares(&mut harness, [0, 1], 100..200), [15, 15]);
+}
+
+#[test]
+fn counted_repeats_use_up_the_quota_too() {
+    let mut harness = start_with_coordinators(2, LOW_FREE_BYTES);
+    let mut share_counts = Vec::new();
+    for _ in 0..5 {
+        share_counts.extend(count_shares(&mut harness, [0], 0..10));
+        harness.advance_time(Duration::from_secs(60));
+    }
+    assert_eq!(share_counts, [10, 10, 2, 0, 0]);
+}
+
+#[test]
+fn balanced_load_and_a_sole_coordinator_are_served_on_a_low_disk() {
+    let mut harness = start_with_coordinators(2, LOW_FREE_BYTES);
+    assert_eq!(count_shares(&mut harness, [0, 1], 0..100), [100, 100]);
+    let key = harness.peers.get_coordinator(1);
+    harness.signer.handle_disconnect(harness.now, key);
+    assert_eq!(count_shares(&mut harness, [0], 100..400), [300]);
 }
