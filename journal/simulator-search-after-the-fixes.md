@@ -47,3 +47,9 @@ One of those three waves, on a starved host, had a p99 wait of 19.9 s, which was
 ## The next search
 
 With these changes and [stored answers](accusations-lost-with-a-leader.md), 100,000 seeds from 8,000,000 and 60 isolation seeds passed. An earlier pass over the first 25,000 had found seed 8005047, which that entry describes.
+
+## A partition that the checker did not know
+
+With release 0.3.0, seeds 7024068 and 7037670 pass. One of 8,000 later seeds, 7004902, failed the count of further attempts: a coordinator started a third one 0.5 s after the case had opened.
+It was cut off from the leader for another 3.9 s, so it could not know. The checker assumed a bound on every frame's delay in a seed without faults, and overlooked that a lasting partition is drawn apart from those.
+Such a seed now has no bound. The attempts of a coordinator that has received the case still count.

@@ -132,7 +132,7 @@ impl Plan {
     /// Returns the longest time that a frame takes, if no fault can delay it.
     pub fn get_delivery_bound_ms(&self) -> Option<u64> {
         // Jitter adds up to half of the delay, and recorded times are rounded down.
-        (self.fault_count == 0 && !self.has_triggered_faults)
+        (self.fault_count == 0 && !self.has_triggered_faults && !self.has_lasting_partition)
             .then(|| self.max_link_delay.as_millis() as u64 * 3 / 2 + 1)
     }
 }
