@@ -15,3 +15,7 @@ request signed, because the copies of two coordinators shared each link. Discoun
 
 **Tests.** `large_request_is_sent_once_over_slow_links_although_the_leader_cancels_and_repeats_it`, `unanswered_large_packages_hold_neither_the_uplink_nor_their_links_once_transferred`,
 and `limits_bytes_per_coordinator`, which required a decline and now requires the delay.
+
+**A queue that never drains.** The test without drained links was dropped together with this fix. Restored, it failed, with the same timings as on the commit before the fix: three stalled groups
+start their attempts 4.1 and 5.4 s apart, and the healthy group's follows 14.9 s after the first, where the test allowed about 14. Nothing tells such a queue from a busy uplink.
+`large_packages_that_never_leave_their_send_queues_hold_the_uplink_only_until_their_first_timeouts` bounds that wait, and requires later requests to take under 3 s in place of 6.

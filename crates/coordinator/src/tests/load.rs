@@ -120,6 +120,30 @@ fn large_request_is_sent_once_over_slow_links_although_the_leader_cancels_and_re
     assert_eq!(network.list_attempts().len(), 1);
 }
 
+/// No `Input::Drained` arrives, as from links whose send queues never empty. That looks like a busy
+/// uplink, so each group holds it for the timeout of its first attempt.
+#[test]
+fn large_packages_that_never_leave_their_send_queues_hold_the_uplink_only_until_their_first_timeouts()
+ {
+    let mut network = start_model(4, 5000);
+    for group_index in 0..3 {
+        for member in &network.get_group(group_index).clone().descriptor.members {
+            let peer = network.manifest.get_peer(&member.operator_key).unwrap();
+            network.signers[peer.index].behavior = Behavior::WithholdShares;
+        }
+    }
+    submit_large_requests(&mut network, 3);
+    // The first request queues behind three timeouts of about 5 s.
+    for timeout in [ms(18_000), ms(3000), ms(3000), ms(3000), ms(3000)] {
+        let index = network.create_request(3, Priority::Normal);
+        network.requests[index].dispatch.statement = network.requests[0].dispatch.statement.clone();
+        network.dispatch_request(0, index);
+        network.run_for(timeout);
+        assert!(network.requests[index].latency.is_some(), "request {index}");
+        network.run_for(ms(10_000));
+    }
+}
+
 #[test]
 fn unanswered_large_packages_hold_neither_the_uplink_nor_their_links_once_transferred() {
     let mut network = start_model(6, 15);
