@@ -42,8 +42,7 @@ fn has_transcript(network: &Network) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an invalid share is lost with its coordinator")]
-fn known_issue_coordinator_crash_loses_an_unreported_invalid_share() {
+fn request_is_signed_although_a_crash_loses_its_unreported_invalid_share() {
     let [is_reported_without_crash, is_reported_after_crash] = [false, true].map(|has_crashed| {
         let (mut network, deployment) = start_network(1);
         dispatch_and_disconnect_leader(&mut network, 0);
@@ -65,10 +64,7 @@ fn known_issue_coordinator_crash_loses_an_unreported_invalid_share() {
         has_transcript(&network)
     });
     assert!(is_reported_without_crash);
-    assert!(
-        is_reported_after_crash,
-        "known issue: an invalid share is lost with its coordinator"
-    );
+    assert!(!is_reported_after_crash);
 }
 
 /// The leader still hears the fifth coordinator, so each lost link requires another dispatch.

@@ -84,9 +84,27 @@ fn last_answer_of_a_selected_member_decides_a_bound_round_also_after_a_ban() {
             report_header(&mut harness, "signer-3", header);
         }
         assert_eq!(harness.reader.list_bans().len(), usize::from(is_banned));
+        // After a ban, the timeout does not apply.
+        harness.advance_clock(3 * OBJECTION_TIMEOUT_MS * u64::from(is_banned));
         assert_eq!(get_exclusion_count(&harness), 0);
         send_accusations(&mut harness, &round, &proof, 9..10);
         assert_eq!(get_exclusion_count(&harness), 1);
+    }
+}
+
+#[test]
+fn selected_member_that_objects_after_the_timeout_causes_a_ban_and_undoes_no_exclusion() {
+    for (delay_ms, expected_count) in [(OBJECTION_TIMEOUT_MS - 1, 0), (OBJECTION_TIMEOUT_MS, 1)] {
+        let mut harness = create_upgraded_harness();
+        let round = create_bound_round(&harness);
+        open_case(&mut harness, &round, 8);
+        harness.advance_clock(delay_ms);
+        let mut other = create_round(&harness, b"n", BOUND_COUNTER);
+        bind_round(&harness, &mut other, "group-0", FIRST_TEN_MASK);
+        report_header(&mut harness, &round.group.member_names[9], other.header);
+        harness.advance_clock(OBJECTION_TIMEOUT_MS);
+        assert_eq!(harness.reader.list_bans().len(), 1);
+        assert_eq!(get_exclusion_count(&harness), expected_count);
     }
 }
 

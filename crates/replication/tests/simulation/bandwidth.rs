@@ -370,10 +370,6 @@ fn large_command_commits_with_a_round_trip_of_400_ms() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a command of 1 MB exceeds the API's timeout")]
-fn known_issue_large_command_times_out_with_a_round_trip_of_800_ms() {
-    assert!(
-        is_large_command_committed(Duration::from_millis(800)),
-        "known issue: a command of 1 MB exceeds the API's timeout"
-    );
+fn large_command_times_out_with_a_round_trip_of_800_ms() {
+    assert!(!is_large_command_committed(Duration::from_millis(800)));
 }

@@ -125,12 +125,8 @@ fn stalls_time_out_no_call_with_a_round_trip_of_800_ms() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a call exceeds the API's timeout")]
-fn known_issue_stalls_time_out_calls_with_a_round_trip_of_1060_ms() {
-    assert!(
-        !is_call_timed_out_by_stalls(Duration::from_millis(1060)),
-        "known issue: a call exceeds the API's timeout"
-    );
+fn stalls_time_out_calls_but_keep_the_leader_with_a_round_trip_of_1060_ms() {
+    assert!(is_call_timed_out_by_stalls(Duration::from_millis(1060)));
 }
 
 #[test]

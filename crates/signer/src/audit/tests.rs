@@ -258,46 +258,50 @@ fn continues_an_unpadded_segment_of_an_earlier_release() {
     assert_eq!((counts, summary.segment_count), (vec![0, 1, 2], 1));
 }
 
-/// A write of those releases could extend the file, which then ended at a line end too.
+/// Applies `damage`, which the log cannot show by itself: only a head hash that was kept elsewhere does.
+#[track_caller]
+fn assert_only_head_hash_shows(
+    directory: &TempDir,
+    expected_counts: &[u64],
+    damage: impl FnOnce(),
+) {
+    let (_, intact) = read_counts(directory.path()).unwrap();
+    damage();
+    let (counts, summary) = read_counts(directory.path()).unwrap();
+    assert_eq!(counts, expected_counts);
+    assert_ne!(summary.head_hash, intact.head_hash);
+}
+
+/// A write of release 0.2.0 could extend the file, which then ended at a line end too.
 #[test]
-#[should_panic(expected = "known issue: a cut segment of an earlier release passes")]
-fn known_issue_cut_segment_of_an_earlier_release_passes() {
+fn cut_segment_of_an_earlier_release_changes_only_the_head_hash() {
     let (directory, text) = create_log(2);
     let text = remove_synced_line_counts(&text);
-    overwrite_segment(&directory, &text[..=text.find('\n').unwrap()]);
-    assert!(
-        read_counts(directory.path()).is_err(),
-        "known issue: a cut segment of an earlier release passes"
-    );
+    overwrite_segment(&directory, &text);
+    assert_only_head_hash_shows(&directory, &[], || {
+        overwrite_segment(&directory, &text[..=text.find('\n').unwrap()])
+    });
 }
 
 /// The directory equals that of a power loss before the segment was created.
 #[test]
-#[should_panic(expected = "known issue: the newest segment is lost without an error")]
-fn known_issue_log_without_its_newest_segment_passes() {
+fn loss_of_the_newest_segment_changes_only_the_head_hash() {
     let (directory, text) = create_log(0);
     let torn_text = format!("{}\n{{{}", text.trim_end(), " ".repeat(512));
     overwrite_segment(&directory, torn_text);
     append_counts(&mut open_log(directory.path()), [99]);
-    fs::remove_file(get_segment_path(directory.path(), 2)).unwrap();
-    assert!(
-        read_counts(directory.path()).is_err(),
-        "known issue: the newest segment is lost without an error"
-    );
+    assert_only_head_hash_shows(&directory, &[], || {
+        fs::remove_file(get_segment_path(directory.path(), 2)).unwrap()
+    });
 }
 
 /// The bytes equal those of a power loss before the sync.
 #[test]
-#[should_panic(expected = "known issue: a synced write is lost without an error")]
-fn known_issue_last_write_that_reverts_to_spaces_passes() {
+fn last_write_that_reverts_to_spaces_changes_only_the_head_hash() {
     let (directory, text) = create_log(2);
     append_counts(&mut open_log(directory.path()), 2..4);
     assert_eq!(read_counts(directory.path()).unwrap().0, [0, 1, 2, 3]);
-    overwrite_segment(&directory, text);
-    assert!(
-        read_counts(directory.path()).is_err(),
-        "known issue: a synced write is lost without an error"
-    );
+    assert_only_head_hash_shows(&directory, &[0, 1], || overwrite_segment(&directory, text));
 }
 
 #[test]

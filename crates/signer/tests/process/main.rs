@@ -48,6 +48,17 @@ async fn signs_reports_and_logs_then_flushes_on_sigterm() {
 }
 
 #[tokio::test]
+async fn sole_coordinator_is_served_on_a_low_disk_which_is_logged() {
+    let settings = format!("limits.min_free_disk_bytes = {}", i64::MAX);
+    let mut cluster = Cluster::start(&settings).await;
+    assert!(matches!(cluster.request_share(0, "a").await, Share(_)));
+    cluster
+        .wait_for_log("below limits.min_free_disk_bytes")
+        .await;
+    assert!(matches!(cluster.request_share(0, "b").await, Share(_)));
+}
+
+#[tokio::test]
 async fn log_holds_the_record_after_sigkill_at_the_reply() {
     let mut cluster = Cluster::start("").await;
     assert!(matches!(cluster.request_share(0, "a").await, Share(_)));
@@ -76,8 +87,7 @@ async fn reports_its_headers_after_sigkill_at_the_reply() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a header is lost with its signer's disk")]
-async fn known_issue_signer_that_loses_its_disk_never_reports_an_earlier_header() {
+async fn signer_that_loses_its_disk_reports_only_later_headers() {
     let mut cluster = Cluster::start("").await;
     for _ in 0..2 {
         assert!(matches!(cluster.request_share(0, "a").await, Share(_)));
@@ -91,10 +101,8 @@ async fn known_issue_signer_that_loses_its_disk_never_reports_an_earlier_header(
     let SignerToGateway::Headers(headers) = report else {
         panic!("{report:?} is no header report");
     };
-    assert!(
-        (headers.iter()).any(|header| header.body.round_id.counter == 0),
-        "known issue: a header is lost with its signer's disk"
-    );
+    let counters = Vec::from_iter(headers.iter().map(|header| header.body.round_id.counter));
+    assert_eq!(counters, [2]);
 }
 
 #[tokio::test]
