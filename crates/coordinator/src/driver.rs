@@ -6,8 +6,9 @@ use anyhow::Context;
 use frostproof_distribution::{Reloads, Subscriber};
 use frostproof_flow::{Cost, ROUND_COST, SizeClass};
 use frostproof_node::{
-    Dialers, EncodedMessage, LinkTable, PeerEvent, ReloadSignal, VmGeneration, disable_core_dumps,
-    init_logging, lock_data_directory, raise_open_file_limit, serve_metrics, wait_for_shutdown,
+    Dialers, EncodedMessage, LinkTable, PeerEvent, ReloadSignal, VmGeneration, Witness,
+    disable_core_dumps, init_logging, lock_data_directory, raise_open_file_limit, serve_metrics,
+    wait_for_shutdown,
 };
 use frostproof_protocol::{
     Manifest, PublicKey, Role, get_public_key,
@@ -122,6 +123,7 @@ async fn serve(
         large_send_times: BTreeMap::new(),
         transcript_send_times: BTreeMap::new(),
         subscriber,
+        witness: Witness::open(&config.data_dir),
         result_sender,
         vm_generation,
     };
@@ -201,6 +203,7 @@ struct Driver<H> {
     /// For each gateway that may still be receiving transcripts, when the first of them was sent.
     transcript_send_times: BTreeMap<PublicKey, Duration>,
     subscriber: Arc<Subscriber>,
+    witness: Witness,
     result_sender: mpsc::UnboundedSender<JobResult>,
     vm_generation: VmGeneration,
 }
@@ -213,7 +216,8 @@ impl<H: Hooks<Coordinator>> Driver<H> {
     fn handle_event(&mut self, role: Role, event: LinkEvent) {
         let now = self.get_time();
         let event = match role {
-            Role::Gateway => self.subscriber.filter_event(event),
+            Role::Gateway => (self.subscriber.filter_event(event))
+                .and_then(|event| self.witness.filter_event(event, |_| true)),
             _ => Some(event),
         };
         let Some(event) = event else { return };

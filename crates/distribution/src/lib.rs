@@ -13,11 +13,9 @@ mod publication;
 mod publisher;
 mod reloads;
 mod subscriber;
-mod survey;
 #[cfg(test)]
 mod tests;
 
 pub use publisher::Publisher;
 pub use reloads::{EditionSource, InstallationFailure, Installer, Reload, Reloads};
 pub use subscriber::Subscriber;
-pub use survey::find_later_edition;

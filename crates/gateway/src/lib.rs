@@ -18,6 +18,7 @@ mod omissions;
 mod reports;
 mod timekeeper;
 mod verification;
+mod witnesses;
 
 pub use config::Config;
 pub use context::{Now, Output};
@@ -27,10 +28,11 @@ pub use document::Document;
 pub use driver::import_commands;
 pub use driver::{
     BackupSummary, declare_lost, initialize, initialize_with_token, recover_admin_token,
-    restore_backup, restore_source, run, write_backup,
+    restore_backup, restore_source, run, skip_witnesses, write_backup,
 };
 pub use frostproof_node::{Hooks, NoHooks};
 pub use gateway::Gateway;
 pub use handover::{REACHABILITY_INTERVAL, Reachability};
 pub use metrics::Metrics;
 pub use verification::{Verdict, Verification};
+pub use witnesses::{CHECKPOINT_INTERVAL, Claim, WITNESS_TIMEOUT, WitnessEdition, WitnessMonitor};

@@ -8,7 +8,7 @@ use std::{
 };
 
 use frostproof_protocol::{
-    Manifest, PublicKey,
+    PublicKey,
     wire::{CheckpointRecord, CheckpointSet, WitnessMessage},
 };
 use frostproof_transport::{Link, LinkEvent, LinkId, LinkVersion};
@@ -40,12 +40,15 @@ impl Witness {
     }
 
     /// Observes an event of a dialed link, and returns it unless it is a checkpoint.
-    pub fn filter_event(&self, event: LinkEvent, manifest: &Manifest) -> Option<LinkEvent> {
+    pub fn filter_event(
+        &self,
+        event: LinkEvent,
+        is_gateway: impl FnOnce(&PublicKey) -> bool,
+    ) -> Option<LinkEvent> {
         match &event {
             LinkEvent::Connected(link) => {
-                let peer_key = PublicKey(link.get_peer_key());
                 if link.get_version() >= LinkVersion::V4
-                    && (manifest.get_document().gateways.iter()).any(|entry| entry.key == peer_key)
+                    && is_gateway(&PublicKey(link.get_peer_key()))
                 {
                     let mut state = lock_state(&self.0);
                     // A failure ends the link, and the next one starts with a report too.
@@ -74,8 +77,7 @@ impl Witness {
         {
             return;
         }
-        let (term_id, index) = (record.checkpoint.body.term_id, record.checkpoint.body.index);
-        (state.confirmations).insert(link_id, WitnessMessage::Stored { term_id, index });
+        (state.confirmations).insert(link_id, record.build_confirmation());
         if state.checkpoints.insert_record(record) {
             let report = state.checkpoints.build_report().encode_frame();
             for link in state.gateway_links.values() {

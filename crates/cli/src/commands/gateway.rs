@@ -46,12 +46,16 @@ pub enum GatewayCommand {
         /// Continue although the directory's log is missing, damaged or was being recovered
         #[arg(long)]
         accept_data_loss: bool,
-        /// Continue although signers or coordinators claim an edition that the registry never issued
-        #[arg(long)]
+        /// Accepted for scripts of release 0.3.0, whose nodes reported serials without a signature
+        #[arg(long, hide = true)]
         ignore_node_serials: bool,
     },
     /// Print a new admin token, issued through the running gateway
     RecoverToken(NodeArguments),
+    /// Let a gateway that is waiting for witnesses start without them; this holds for one start
+    ///
+    /// If its cluster's disks were rolled back, it serves the old state until a witness connects.
+    SkipWitnesses(NodeArguments),
     /// Let the running gateways pass the boot gate without gateways that are gone
     ///
     /// This assumes that the lost gateways, together with any whose disk is empty or was rolled back, are a
@@ -62,7 +66,7 @@ pub enum GatewayCommand {
         /// The lost gateways, as the manifest names them
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
-        /// Continue although a remaining disk was found empty or damaged
+        /// Continue although a remaining disk was found empty, damaged or rolled back
         #[arg(long)]
         accept_data_loss: bool,
     },
@@ -89,15 +93,11 @@ impl GatewayCommand {
                 node,
                 from,
                 accept_data_loss,
-                ignore_node_serials,
+                ignore_node_serials: _,
             } => {
-                let result = gateway::restore_source(
-                    &Config::load(node.config)?,
-                    &from,
-                    accept_data_loss,
-                    ignore_node_serials,
-                )
-                .await;
+                let result =
+                    gateway::restore_source(&Config::load(node.config)?, &from, accept_data_loss)
+                        .await;
                 let (token, summary) =
                     result.with_context(|| format!("cannot restore {}", from.display()))?;
                 eprintln!("Restored {}.\n{RESTORE_NOTICE}", describe_backup(&summary)?);
@@ -109,6 +109,12 @@ impl GatewayCommand {
                 )?;
                 eprintln!(
                     "Store this admin token: it is shown only once. The lost one stays valid until you revoke it."
+                );
+            }
+            Self::SkipWitnesses(node) => {
+                gateway::skip_witnesses(&Config::load(node.config)?).await?;
+                eprintln!(
+                    "This start no longer waits for witnesses. A checkpoint that one reports still stops it."
                 );
             }
             Self::DeclareLost {

@@ -343,6 +343,8 @@ sed -i -e '/name = "gateway-2"/d' -e 's/, "gateway-2"\]/]/' registry/registry.to
 printf '[[requesters]]\nname = "gateway-2"\nkey = "%s"\nretired = true\nformer_gateway = "stolen"\n' $stolen_key >> registry/registry.toml
 publish 3
 until frostproof manifest status --url ${FROSTPROOF_URL%%,*} | grep 'All 6 nodes have loaded serial 3'; do sleep 0.1; done
+touch loaded; frostproof gateway recover-token --config gateway-0/config.toml
+for node in coordinator-0 gamma; do until find $node/data -name 'checkpoints.*' -newer loaded | grep .; do sleep 0.1; done; done
 stop() { for node; do kill -KILL "$(cat $node/pid)"; wait "$(cat $node/pid)" || true; done; }
 stop gateway-?
 mv gateway-0/data old-data; cp registry/edition-2/manifest.json gateway-0
@@ -354,17 +356,12 @@ fn restore_refuses_a_manifest_that_the_running_nodes_have_replaced() {
     let mut shell = start_deployment();
     shell.run(LOSE_GATEWAYS_AFTER_THEFT_SCRIPT);
     let restore = format!("{RESTORE_COMMAND} backup");
-    shell.assert_failure(&restore, "loaded serial 3");
-    shell.run("stop coordinator-0");
+    shell.assert_failure(&restore, "holds a checkpoint of serial 3");
+    shell.run("stop coordinator-0 alpha beta");
     shell.assert_failure(
-        &restore,
-        "the signers alpha, beta, gamma have loaded serial 3",
+        &format!("{restore} --ignore-node-serials"),
+        "gamma holds a checkpoint of serial 3",
     );
-    shell.run(&format!(
-        "{restore} --ignore-node-serials; rm -r gateway-0/data"
-    ));
-    // One member of three may lie.
-    shell.run(&format!("stop alpha beta; {restore}"));
 }
 
 #[test]
@@ -386,17 +383,16 @@ stop gateway-1; cp registry/edition-3/manifest.json gateway-0"#,
 }
 
 #[test]
-#[should_panic(expected = "known issue: an earlier manifest is restored")]
-fn known_issue_restore_accepts_the_manifest_of_its_backup_while_all_nodes_are_down() {
+fn cluster_that_was_restored_under_a_replaced_manifest_stops_at_the_first_witness() {
     let mut shell = start_deployment();
     shell.run(LOSE_GATEWAYS_AFTER_THEFT_SCRIPT);
-    let output = shell.run(&format!(
-        "stop coordinator-0 alpha beta gamma; {RESTORE_COMMAND} backup || true"
+    shell.run(&format!(
+        r#"stop coordinator-0 alpha beta gamma; {RESTORE_COMMAND} backup
+for node in gateway-1 gateway-2; do rm -r $node/data; cp registry/edition-2/manifest.json $node; done
+start coordinator coordinator-0
+for node in gateway-?; do start gateway $node; done
+until grep 'coordinator-0 holds a checkpoint of serial 3' gateway-0/log; do sleep 0.1; done"#
     ));
-    assert!(
-        !output.contains("Restored"),
-        "known issue: an earlier manifest is restored"
-    );
 }
 
 #[test]

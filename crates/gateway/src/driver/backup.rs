@@ -10,21 +10,22 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use frostproof_api::{create_admin_token_command, generate_token};
-use frostproof_distribution::find_later_edition;
 use frostproof_node::{get_unix_ms, lock_data_directory};
 use frostproof_protocol::{Manifest, SigningKey};
 use frostproof_provision::{load_signing_key, read_loaded_serial};
-use frostproof_replication::{SnapshotSink, SnapshotSource, StateMachine};
+use frostproof_replication::{SnapshotSink, SnapshotSource, StateMachine, Witnesses};
 use frostproof_store::{
     COMMAND_VERSION, Command, Outcome, RefusalCode, RequestResult, Store, StoreEvent, StoreReader,
 };
 use tempfile::NamedTempFile;
+use tokio::sync::watch;
 
 use super::{
     operator::connect_to_gateway,
     retention::RUNNING_TIME_FILE_NAME,
     setup::{LOG_DIRECTORY_NAME, STATE_DIRECTORY_NAME, load_replica_config},
     staging::{StagingDirectory, list_staging_directories},
+    witness_links::WitnessLinks,
 };
 use crate::Config;
 
@@ -114,16 +115,14 @@ pub async fn restore_backup(
     config: &Config,
     source: &Path,
 ) -> anyhow::Result<(String, BackupSummary)> {
-    restore_source(config, source, false, false).await
+    restore_source(config, source, false).await
 }
 
 /// Like [`restore_backup`]. With `accepts_data_loss`, a directory need not have a complete log.
-/// With `ignores_node_serials`, no signer or coordinator is asked for a later edition.
 pub async fn restore_source(
     config: &Config,
     source: &Path,
     accepts_data_loss: bool,
-    ignores_node_serials: bool,
 ) -> anyhow::Result<(String, BackupSummary)> {
     let data_dir = &config.data_dir;
     let _lock = lock_data_directory(data_dir)?;
@@ -186,8 +185,21 @@ pub async fn restore_source(
         .map(|command| command.encode())
         .collect()
     };
-    frostproof_replication::restore(&replica_config, store, 0, create_commands).await?;
-    check_latest_edition(config, &node_key, manifest, source, ignores_node_serials).await?;
+    let reported_incarnation = ask_witnesses(config, &node_key, manifest.clone()).await?;
+    frostproof_replication::restore(
+        &replica_config,
+        store,
+        reported_incarnation,
+        create_commands,
+    )
+    .await?;
+    // Without a leader, an edition reaches no log.
+    let serial = manifest.get_document().serial;
+    if let Some(loaded_serial) = read_loaded_serial(source).filter(|loaded| *loaded > serial) {
+        bail!(
+            "the manifest has serial {serial}, but its gateway has loaded serial {loaded_serial}: install the latest manifest on every gateway"
+        );
+    }
     let summary = BackupSummary::read(&reader)?;
     // Closes the store.
     drop(reader);
@@ -256,36 +268,25 @@ fn rename_durably(source: &Path, target: &Path) -> io::Result<()> {
     File::open(std::path::absolute(target)?.with_file_name(""))?.sync_all()
 }
 
-/// An earlier manifest could make a stolen key a voter again. The restored log has been checked, but
-/// it lacks the editions that followed the backup, or that were loaded without a leader.
-async fn check_latest_edition(
+/// An earlier manifest could make a stolen key a voter again, and the restored log lacks the editions
+/// that followed it. Returns the highest incarnation of the witnesses' checkpoints.
+async fn ask_witnesses(
     config: &Config,
     node_key: &SigningKey,
     manifest: Arc<Manifest>,
-    source: &Path,
-    ignores_node_serials: bool,
-) -> anyhow::Result<()> {
-    let serial = manifest.get_document().serial;
-    let cause = match read_loaded_serial(source).filter(|loaded| *loaded > serial) {
-        Some(loaded_serial) => Some(format!("its gateway has loaded serial {loaded_serial}")),
-        None if ignores_node_serials => None,
-        // A separate cluster may be prepared beside a running gateway, or on another machine.
-        None => (find_later_edition(manifest, node_key, config.listen).await)
-            .inspect_err(|error| {
-                eprintln!(
-                    "Cannot ask the signers and coordinators for later editions on listen {}: {error}",
-                    config.listen
-                );
-            })
-            .unwrap_or_default()
-            .map(|cause| format!("{cause} (if no such edition exists, pass --ignore-node-serials)")),
-    };
-    if let Some(cause) = cause {
-        bail!(
-            "the manifest has serial {serial}, but {cause}: install the latest manifest on every gateway"
+) -> anyhow::Result<u64> {
+    let witnesses = WitnessLinks::new(node_key, &config.key_file, watch::channel(manifest).1);
+    // A separate cluster may be prepared beside a running gateway, or on another machine. A checkpoint
+    // that is missed here stops the restored cluster once it is reported.
+    if let Err(error) = witnesses.collect_reports(node_key, config.listen).await {
+        frostproof_node::eprintln!(
+            "Cannot ask the signers and coordinators for their checkpoints on listen {}: {error}",
+            config.listen
         );
     }
-    Ok(())
+    witnesses
+        .get_reported_incarnation()
+        .map_err(anyhow::Error::msg)
 }
 
 /// The gateway's user could not write the files that root creates in its directory.

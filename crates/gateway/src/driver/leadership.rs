@@ -27,6 +27,7 @@ use super::{
     link_events::LinkEvents,
     term::{Term, receive_verdicts},
     view_publisher::ViewPublisher,
+    witness_links::WitnessLinks,
 };
 use crate::{Gateway, Hooks, Metrics, Now, Output, REACHABILITY_INTERVAL, Reachability};
 
@@ -46,6 +47,7 @@ pub(super) struct DriverInputs<H> {
     pub(super) cluster_view: watch::Sender<Arc<ClusterView>>,
     pub(super) documents: Arc<DocumentSender>,
     pub(super) local_running_time: LocalRunningTime,
+    pub(super) witnesses: Arc<WitnessLinks>,
     pub(super) metrics: Metrics,
     pub(super) hooks: H,
     pub(super) started_at: Instant,
@@ -348,6 +350,9 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
     }
 
     fn handle_link_event(&mut self, event: LinkEvent) {
+        let Some(event) = self.inputs.witnesses.filter_event(event) else {
+            return;
+        };
         let now = self.inputs.get_now();
         self.links.push_event(event);
         while let Some(event) = self.links.poll_event() {

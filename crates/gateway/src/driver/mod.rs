@@ -17,6 +17,7 @@ mod state_metrics;
 mod subscription;
 mod term;
 mod view_publisher;
+mod witness_links;
 
 use std::{num::NonZeroUsize, pin::pin, sync::Arc};
 
@@ -39,7 +40,7 @@ use tokio::{
 };
 
 pub use self::backup::{BackupSummary, restore_backup, restore_source, write_backup};
-pub use self::operator::{declare_lost, recover_admin_token};
+pub use self::operator::{declare_lost, recover_admin_token, skip_witnesses};
 #[cfg(feature = "bulk-load")]
 pub use self::setup::import_commands;
 pub use self::setup::{initialize, initialize_with_token};
@@ -48,6 +49,7 @@ use self::{
     leadership::{DriverInputs, LeaderDriver},
     link_events::create_link_channels,
     setup::{STATE_DIRECTORY_NAME, load_initial_manifest, update_peers, wait_for_replica_config},
+    witness_links::WitnessLinks,
 };
 use crate::{Config, Gateway, Hooks, Metrics, dispatch::MAX_CREDIT_BYTES};
 
@@ -111,6 +113,13 @@ async fn serve(
         result = wait_for_replica_config(&config, &node_key, manifest.subscribe(), &mut reloads) => result?,
     };
     replica_config.wall_clock = Some(Arc::new(clock_exchange::ReplicaClock(clock.clone())));
+
+    let witnesses = Arc::new(WitnessLinks::new(
+        &node_key,
+        &config.key_file,
+        manifest.subscribe(),
+    ));
+    replica_config.witnesses = Some(witnesses.clone());
 
     if manifest.borrow().find_former_gateway(&own_key).is_some() {
         tracing::warn!(
@@ -224,11 +233,13 @@ async fn serve(
         local_running_time: retention::load_local_running_time(
             &config.data_dir.join(setup::LOG_DIRECTORY_NAME),
         ),
+        witnesses: witnesses.clone(),
         metrics,
         hooks,
         started_at: tokio::time::Instant::now(),
     });
     let mut driver_task = driver_runtime.spawn(driver.run(link_events, publisher));
+    let mut witness_task = tokio::spawn(witnesses.run(replica.clone()));
     tracing::info!(http_listen = %config.http_listen, "gateway started");
 
     loop {
@@ -242,6 +253,7 @@ async fn serve(
                 return Err(error).context(format!("the replica in {} stopped", config.data_dir.display()));
             }
             error = &mut damage => return Err(error).with_context(describe_failure),
+            cause = &mut witness_task => anyhow::bail!("the cluster was rolled back: {}", cause?),
             result = &mut driver_task => return Ok(result?),
             reload = reloads.wait_for_reload() => {
                 let check = kept_gateways::check_publication(&reload, own_key, &replica).await;

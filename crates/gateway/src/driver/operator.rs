@@ -30,3 +30,8 @@ pub async fn declare_lost(
     let client = connect_to_gateway(config).await?;
     Ok(client.declare_lost(names, accepts_data_loss).await?)
 }
+
+/// Lets the running gateway end a cold start without the reports that it waits for.
+pub async fn skip_witnesses(config: &Config) -> anyhow::Result<()> {
+    Ok(connect_to_gateway(config).await?.skip_witnesses().await?)
+}

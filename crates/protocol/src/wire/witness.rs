@@ -40,6 +40,13 @@ pub struct CheckpointRecord {
     pub header: Option<Signed<EditionHeader>>,
 }
 
+impl CheckpointRecord {
+    pub fn build_confirmation(&self) -> WitnessMessage {
+        let Checkpoint { term_id, index, .. } = self.checkpoint.body;
+        WitnessMessage::Stored { term_id, index }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum WitnessMessage {
     /// From the leader. Replaces the checkpoint of its key.

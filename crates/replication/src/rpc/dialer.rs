@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use frostproof_transport::{
-    Connector, DialerGroup, Identity, Link, LinkEvent, LinkOptions, TaskGuard,
+    Connector, DialerGroup, Identity, Link, LinkEvent, LinkOptions, LinkVersion, TaskGuard,
     spawn_dialer_in_group,
 };
 use tokio::sync::{mpsc, watch};
@@ -18,7 +18,6 @@ use super::messages::{
     LINK_PROBE_ID, LinkIdentity, NOTIFICATION_ID, Request, Response, decode_frame, encode_frame,
 };
 use crate::config::{ReplicaSettings, WallClock};
-use crate::history::HISTORY_VERSION;
 use crate::membership::PublicKey;
 use crate::revoked_keys::RevokedKeys;
 
@@ -153,7 +152,7 @@ impl PeerDialer {
                     if let Some(mut identity) = link_identity.borrow_and_update().clone() {
                         let history = std::mem::take(&mut identity.history);
                         link.send(encode_frame(NOTIFICATION_ID, &Request::Identify(identity))).ok()?;
-                        if state.feature_version.load(Ordering::Relaxed) >= HISTORY_VERSION {
+                        if link.get_version() >= LinkVersion::V4 {
                             link.send(encode_frame(NOTIFICATION_ID, &Request::AnnounceHistory(history))).ok()?;
                         }
                     }

@@ -13,7 +13,7 @@ use std::{
 };
 
 use frostproof_distribution::Subscriber;
-use frostproof_node::{EncodedMessage, LinkTable, PeerEvent, VmGeneration};
+use frostproof_node::{EncodedMessage, LinkTable, PeerEvent, VmGeneration, Witness};
 use frostproof_protocol::{Manifest, PublicKey, wire::decode_message};
 use frostproof_transport::{EventSink, LinkEvent};
 use tokio::{
@@ -34,6 +34,7 @@ pub(super) struct Environment {
     pub manifest: Arc<Manifest>,
     pub metrics: Metrics,
     pub subscriber: Arc<Subscriber>,
+    pub witness: Witness,
     pub bundles: BundleDirectory,
     pub storage: Storage,
     pub vm_generation: VmGeneration,
@@ -195,7 +196,16 @@ impl State {
     }
 
     fn handle_event(&mut self, now: Time, event: LinkEvent) {
-        let Some(event) = self.environment.subscriber.filter_event(event) else {
+        let Environment {
+            subscriber,
+            witness,
+            ..
+        } = &self.environment;
+        let Some(event) = (subscriber.filter_event(event)).and_then(|event| {
+            witness.filter_event(event, |key| {
+                self.environment.manifest.get_coordinator(key).is_none()
+            })
+        }) else {
             return;
         };
         self.links.push_event(event);

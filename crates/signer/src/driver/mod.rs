@@ -22,8 +22,8 @@ use std::{
 use anyhow::Context;
 use frostproof_distribution::{Reloads, Subscriber};
 use frostproof_node::{
-    Dialers, ReloadSignal, VmGeneration, disable_core_dumps, init_logging, lock_data_directory,
-    serve_metrics, wait_for_shutdown,
+    Dialers, ReloadSignal, VmGeneration, Witness, disable_core_dumps, init_logging,
+    lock_data_directory, serve_metrics, wait_for_shutdown,
 };
 use frostproof_protocol::{Manifest, get_public_key, wire::MAX_FRAME_BYTES};
 use frostproof_provision::{EnrollmentFile, approvals::Decisions};
@@ -129,6 +129,7 @@ async fn serve(
             operator_key,
             EnrollmentFile::get_uploaded_path(&config.key_file, &config.get_approvals_path()),
         ),
+        witness: Witness::open(&config.data_dir),
         bundles,
         storage: storage.clone(),
         vm_generation,

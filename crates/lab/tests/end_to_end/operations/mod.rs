@@ -13,6 +13,7 @@ mod procedures;
 mod proxy;
 mod proxy_rules;
 mod registry;
+mod rollbacks;
 mod stalls;
 
 use frostproof_client::Error;

@@ -1,0 +1,235 @@
+//! Signers and coordinators witness the log, so that a cluster whose disks were rolled back stops.
+//!
+//! The leader sends them signed checkpoints, and they report those to each gateway that they connect
+//! to. Only a checkpoint that a current gateway key has signed can stop a gateway, so no set of
+//! witnesses can. `docs/internals/replication.md` gives the rules.
+
+mod reports;
+mod schedule;
+#[cfg(test)]
+mod tests;
+
+use std::{sync::Arc, time::Duration};
+
+use frostproof_protocol::{
+    EditionHeader, Group, Manifest, PublicKey, Signed, SigningKey, get_public_key,
+    wire::{Checkpoint, CheckpointRecord, WitnessMessage},
+};
+use frostproof_provision::{publication::RegistryKeys, summarize_names};
+use frostproof_replication::{History, WitnessObjection};
+
+pub use self::reports::Claim;
+pub use self::schedule::CHECKPOINT_INTERVAL;
+use self::{reports::Reports, schedule::Schedule};
+
+/// A signer's longest reconnect backoff, and a handshake.
+pub const WITNESS_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// What decides whether a checkpoint is valid, and who has to report.
+pub struct WitnessEdition {
+    pub manifest: Arc<Manifest>,
+    /// Of `manifest`. An edition that was never signed has none.
+    pub header: Option<Signed<EditionHeader>>,
+    pub registry_keys: Option<RegistryKeys>,
+    /// Those of later editions too.
+    pub stolen_keys: Vec<PublicKey>,
+}
+
+/// One gateway's side. Times count from the moment at which it began to accept links.
+pub struct WitnessMonitor {
+    node_key: SigningKey,
+    edition: WitnessEdition,
+    /// The committed history at the last `update_history`.
+    history: History,
+    reports: Reports,
+    schedule: Schedule,
+}
+
+impl WitnessMonitor {
+    pub fn new(node_key: SigningKey, edition: WitnessEdition) -> Self {
+        Self {
+            node_key,
+            edition,
+            history: History::default(),
+            reports: Reports::default(),
+            schedule: Schedule::default(),
+        }
+    }
+
+    pub fn get_edition_mut(&mut self) -> &mut WitnessEdition {
+        &mut self.edition
+    }
+
+    /// `history` must be committed.
+    pub fn update_history(&mut self, history: History) {
+        self.history = history;
+        self.reports
+            .drop_settled_claims(&self.edition, &self.history);
+    }
+
+    /// A node of release 0.3.0 cannot witness.
+    pub fn handle_connect(&mut self, peer: PublicKey, can_witness: bool) {
+        self.schedule.handle_connect(peer, can_witness);
+    }
+
+    pub fn handle_disconnect(&mut self, peer: &PublicKey) {
+        self.schedule.handle_disconnect(peer);
+    }
+
+    pub fn handle_message(&mut self, peer: PublicKey, message: WitnessMessage) {
+        match message {
+            WitnessMessage::Report(records) => {
+                (self.reports).insert_report(peer, records, &self.edition, &self.history);
+                self.schedule.handle_report(&peer);
+            }
+            WitnessMessage::Stored { term_id, index } => {
+                self.schedule.handle_stored(&peer, term_id, index);
+            }
+            WitnessMessage::Store(_) => {}
+        }
+    }
+
+    /// Call it every [`CHECKPOINT_INTERVAL`] while this gateway leads. Returns a checkpoint for the
+    /// witnesses whose last one precedes `last_change_index`.
+    pub fn poll_checkpoint(
+        &mut self,
+        now: Duration,
+        last_change_index: u64,
+    ) -> Option<(Vec<PublicKey>, WitnessMessage)> {
+        // A checkpoint would replace the one that exposes this history.
+        let position = (self.history.get_last_position()).filter(|_| !self.has_claims())?;
+        let manifest = &self.edition.manifest;
+        let recipients =
+            (self.schedule).select_recipients(now, manifest, position, last_change_index);
+        if recipients.is_empty() {
+            return None;
+        }
+        let checkpoint = Checkpoint {
+            deployment_id: manifest.get_document().deployment_id.clone(),
+            incarnation: position.incarnation,
+            term_id: position.term_id,
+            index: position.index,
+            serial: manifest.get_document().serial,
+        };
+        let record = CheckpointRecord {
+            gateway_key: get_public_key(&self.node_key),
+            checkpoint: Signed::sign(checkpoint, &self.node_key),
+            header: self.edition.header.clone(),
+        };
+        Some((recipients, WitnessMessage::Store(record.into())))
+    }
+
+    pub fn has_claims(&self) -> bool {
+        self.reports.iter_claims().next().is_some()
+    }
+
+    /// Returns the reported checkpoints that the committed history lacks. A follower's may only lag,
+    /// so pass a read barrier, update the edition and the history, and call [`Self::check_claims`].
+    pub fn list_claims(&self) -> Vec<Claim> {
+        self.reports.iter_claims().cloned().collect()
+    }
+
+    /// Fails with the cause if this gateway has to stop.
+    pub fn check_claims(&self, claims: &[Claim]) -> Result<(), String> {
+        reports::check_claims(claims.iter(), &self.edition, &self.history)
+    }
+
+    /// `history` is that of the highest log. Its own account of the witnesses may be rolled back too,
+    /// so every cold start waits for the coordinators.
+    pub fn check_cold_start(
+        &self,
+        now: Duration,
+        history: &History,
+    ) -> Result<(), WitnessObjection> {
+        reports::check_claims(self.reports.iter_claims(), &self.edition, history)
+            .map_err(WitnessObjection::RolledBack)?;
+        let manifest = &self.edition.manifest;
+        let has_reported = |key: &PublicKey| self.reports.has_reported(key);
+        let silent_names = (manifest.get_document().coordinators.iter())
+            .filter(|entry| !entry.retired && !has_reported(&entry.key))
+            .map(|entry| &entry.name);
+        if let Some(names) = summarize_names(silent_names).filter(|_| now < WITNESS_TIMEOUT) {
+            return Err(WitnessObjection::Waiting(format!("no report from {names}")));
+        }
+        match find_closest_group(manifest, has_reported) {
+            Some((group, missing_count @ 1..)) if history.has_member_witnesses() => {
+                Err(WitnessObjection::Waiting(format!(
+                    "no group's threshold of members has reported, and {} lacks {missing_count}; start the signers, or run `frostproof gateway skip-witnesses`",
+                    group.get_id()
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether each active signer and coordinator has reported.
+    pub fn have_all_reported(&self) -> bool {
+        let document = self.edition.manifest.get_document();
+        (document
+            .coordinators
+            .iter()
+            .map(|entry| (entry.key, entry.retired)))
+        .chain(
+            document
+                .signers
+                .iter()
+                .map(|entry| (entry.key, entry.retired)),
+        )
+        .all(|(key, is_retired)| is_retired || self.reports.has_reported(&key))
+    }
+
+    /// Returns the highest incarnation that a new one has to exceed. Fails if the cluster has had a
+    /// later edition, since this one could make a stolen key a voter again.
+    pub fn get_reported_incarnation(&self) -> Result<u64, String> {
+        self.reports.get_highest_incarnation(&self.edition)
+    }
+
+    /// Returns whether the threshold of some group's members has stored a checkpoint of this gateway.
+    pub fn has_member_checkpoints(&self) -> bool {
+        let has_stored = |key: &PublicKey| self.schedule.get_stored_position(key).is_some();
+        matches!(
+            find_closest_group(&self.edition.manifest, has_stored),
+            Some((_, 0))
+        )
+    }
+
+    /// Returns whether the witnesses that a cold start waits for have stored the entry at `index`.
+    pub fn is_witnessed(&self, history: &History, index: u64) -> bool {
+        let manifest = &self.edition.manifest;
+        let has_stored = |key: &PublicKey| {
+            (self.schedule.get_stored_position(key)).is_some_and(|(term_id, stored_index)| {
+                stored_index >= index && history.contains_position(term_id, stored_index)
+            })
+        };
+        let mut coordinator_keys = (manifest.get_document().coordinators.iter())
+            .filter(|entry| !entry.retired)
+            .map(|entry| &entry.key);
+        (coordinator_keys.clone().any(has_stored)
+            || coordinator_keys.all(|key| self.schedule.is_of_earlier_release(key)))
+            && (!history.has_member_witnesses()
+                || matches!(
+                    find_closest_group(manifest, has_stored),
+                    None | Some((_, 0))
+                ))
+    }
+}
+
+/// Returns the active group that lacks the fewest counted members for its threshold, and that number.
+fn find_closest_group(
+    manifest: &Manifest,
+    is_counted: impl Fn(&PublicKey) -> bool,
+) -> Option<(&Group, usize)> {
+    (manifest.get_groups().values())
+        .filter(|group| !group.retired)
+        .map(|group| {
+            let members = group.descriptor.members.iter();
+            let count = members
+                .filter(|member| is_counted(&member.operator_key))
+                .count();
+            (
+                &**group,
+                usize::from(group.descriptor.threshold).saturating_sub(count),
+            )
+        })
+        .min_by_key(|(_, missing_count)| *missing_count)
+}

@@ -1,0 +1,189 @@
+//! Rollbacks of a majority of the gateways' disks, which only the witnesses can detect.
+
+use std::fs;
+
+use frostproof::cluster::NodeRole;
+use frostproof_client::{Client, ClientOptions};
+use frostproof_gateway::{declare_lost, restore_backup, skip_witnesses};
+use frostproof_lab::harness::{WAIT_TIMEOUT, wait_until};
+use serde_json::json;
+
+use super::dead_gateway::{load_config, wait_for_log_line};
+use crate::support::{TestCluster, create_request};
+
+const GATEWAYS: [&str; 3] = ["gateway-0", "gateway-1", "gateway-2"];
+const VETO_TEXT: &str = "which this cluster lacks";
+
+fn kill_nodes(cluster: &TestCluster, names: &[&str]) {
+    names
+        .iter()
+        .for_each(|name| cluster.kill_node(name).unwrap());
+}
+
+fn restart_nodes(cluster: &TestCluster, names: &[&str]) {
+    names
+        .iter()
+        .for_each(|name| cluster.restart_node(name).unwrap());
+}
+
+fn list_witnesses(cluster: &TestCluster) -> Vec<&str> {
+    [NodeRole::Coordinator, NodeRole::Signer]
+        .map(|role| cluster.list_node_names(role))
+        .concat()
+}
+
+/// Signs until each witness has written three checkpoints. The leader sent the last one after the
+/// confirmation of the first.
+async fn wait_for_checkpoints(cluster: &TestCluster, client: &Client) {
+    let read_checkpoints = |name: &&str| {
+        let data_dir = &cluster.cluster.get_node(name).unwrap().data_dir;
+        ["checkpoints.0", "checkpoints.1"].map(|name| fs::read(data_dir.join(name)).ok())
+    };
+    let names = list_witnesses(cluster);
+    for _ in 0..3 {
+        let previous = Vec::from_iter(names.iter().map(read_checkpoints));
+        let sign_and_compare = async || {
+            let request = create_request("group-0", &rand::random::<u64>().to_string());
+            client.sign(&request, WAIT_TIMEOUT).await?;
+            let mut pairs = names.iter().map(read_checkpoints).zip(&previous);
+            Ok(pairs
+                .all(|(current, previous)| current != *previous)
+                .then_some(()))
+        };
+        wait_until("each witness stores a checkpoint", sign_and_compare)
+            .await
+            .unwrap();
+    }
+}
+
+/// Returns with the gateways stopped, and with their disks from before a witnessed request.
+async fn roll_back_gateways() -> TestCluster {
+    let cluster = TestCluster::start(json!([])).await;
+    wait_for_checkpoints(&cluster, &cluster.client).await;
+    kill_nodes(&cluster, &GATEWAYS);
+    for name in GATEWAYS {
+        cluster.back_up_disk(name).await.unwrap();
+    }
+    restart_nodes(&cluster, &GATEWAYS);
+    cluster.wait_until_ready().await.unwrap();
+    wait_for_checkpoints(&cluster, &cluster.client).await;
+    kill_nodes(&cluster, &GATEWAYS);
+    GATEWAYS
+        .iter()
+        .for_each(|name| cluster.restore_disk(name).unwrap());
+    cluster
+}
+
+/// Restarts the gateways, and waits until each one's boot gate logs `text`.
+async fn start_blocked_gateways(cluster: &TestCluster, names: &[&str], text: &str) {
+    for name in names {
+        fs::write(&cluster.cluster.get_node(name).unwrap().log, "").unwrap();
+    }
+    restart_nodes(cluster, names);
+    for name in names {
+        wait_for_log_line(cluster, name, text).await.unwrap();
+        assert!(
+            !cluster
+                .is_node_ready(cluster.cluster.get_node(name).unwrap())
+                .await
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rolled_back_cluster_stays_closed_until_a_restore_and_each_restore_has_a_later_term() {
+    let cluster = roll_back_gateways().await;
+    // Their checkpoints have to come from their disks.
+    restart_nodes(&cluster, &list_witnesses(&cluster));
+    start_blocked_gateways(&cluster, &GATEWAYS, VETO_TEXT).await;
+
+    kill_nodes(&cluster, &GATEWAYS);
+    let (config, source) = (
+        load_config(&cluster, GATEWAYS[0]),
+        cluster.cluster.directory.join("source"),
+    );
+    fs::rename(&config.data_dir, &source).unwrap();
+    fs::create_dir(&config.data_dir).unwrap();
+    let mut terms = Vec::new();
+    for _ in 0..2 {
+        GATEWAYS
+            .iter()
+            .for_each(|name| cluster.wipe_node(name).unwrap());
+        let (token, _) = restore_backup(&config, &source).await.unwrap();
+        restart_nodes(&cluster, &GATEWAYS);
+        cluster.wait_until_ready().await.unwrap();
+        let client = Client::new(ClientOptions::new(
+            &cluster.cluster.gateway_urls,
+            Some(&token),
+        ))
+        .unwrap();
+        wait_for_checkpoints(&cluster, &client).await;
+        terms.push(
+            client.get_status().await.unwrap().other_fields["term"]
+                .as_u64()
+                .unwrap(),
+        );
+    }
+    assert!(terms[1] > terms[0] + (1 << 32), "{terms:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cluster_that_skipped_the_witnesses_stops_when_one_signer_reports() {
+    let cluster = roll_back_gateways().await;
+    kill_nodes(&cluster, &list_witnesses(&cluster));
+    start_blocked_gateways(&cluster, &GATEWAYS, "group-0 lacks 10").await;
+    skip_witnesses(&load_config(&cluster, GATEWAYS[0]))
+        .await
+        .unwrap();
+    cluster.wait_until_ready().await.unwrap();
+    // The fork's log becomes longer than the lost one.
+    for index in 0..500 {
+        let request = create_request("group-0", &format!("fork {index}"));
+        cluster.client.submit(&request, WAIT_TIMEOUT).await.unwrap();
+    }
+
+    cluster.restart_node("signer-0").unwrap();
+    let mut exited_names = Vec::new();
+    let has_lost_majority = async || {
+        exited_names.extend(cluster.reap_exited_nodes());
+        Ok((exited_names.len() >= 2).then_some(()))
+    };
+    wait_until("two gateways exit", has_lost_majority)
+        .await
+        .unwrap();
+    let mut names = GATEWAYS.to_vec();
+    names.retain(|name| exited_names.iter().any(|exited| exited.starts_with(name)));
+    for name in &names {
+        wait_for_log_line(&cluster, name, "rolled back: signer-0 holds a checkpoint")
+            .await
+            .unwrap();
+    }
+    start_blocked_gateways(&cluster, &names, VETO_TEXT).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn declaration_overrides_the_witnesses_only_if_it_accepts_the_loss() {
+    let cluster = roll_back_gateways().await;
+    start_blocked_gateways(&cluster, &GATEWAYS[..2], "waiting for peer gateway-2").await;
+    let config = load_config(&cluster, GATEWAYS[0]);
+    let declare = async |accepts_data_loss| {
+        let declare = async || {
+            Ok(
+                declare_lost(&config, vec![GATEWAYS[2].to_owned()], accepts_data_loss)
+                    .await
+                    .ok(),
+            )
+        };
+        wait_until("the gateway accepts the declaration", declare)
+            .await
+            .unwrap();
+    };
+    declare(false).await;
+    for name in &GATEWAYS[..2] {
+        wait_for_log_line(&cluster, name, VETO_TEXT).await.unwrap();
+    }
+    declare(true).await;
+    cluster.wait_until_ready().await.unwrap();
+    wait_for_checkpoints(&cluster, &cluster.client).await;
+    assert_eq!(cluster.reap_exited_nodes(), [""; 0]);
+}
