@@ -18,6 +18,7 @@ mod partitions;
 mod plan;
 mod resources;
 mod revocations;
+mod rollbacks;
 mod running_time;
 mod simulation;
 #[cfg(test)]
@@ -35,6 +36,7 @@ use self::simulation::Simulation;
 /// Further failures are only counted.
 const MAX_LISTED_FAILURE_COUNT: usize = 1000;
 const RETENTION_PHASE_PROBABILITY: f64 = 0.1;
+const ROLLBACK_PHASE_PROBABILITY: f64 = 0.1;
 
 /// How often each fault, behavior and protocol branch occurred.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -78,8 +80,11 @@ pub fn run_seed(seed: u64, is_traced: bool) -> SeedReport {
         }
         simulation.schedule_faults();
         simulation.run_until_verdict()?;
-        match simulation.rng.random_bool(RETENTION_PHASE_PROBABILITY) {
-            true => simulation.run_retention_phase(),
+        if simulation.rng.random_bool(RETENTION_PHASE_PROBABILITY) {
+            simulation.run_retention_phase()?;
+        }
+        match simulation.rng.random_bool(ROLLBACK_PHASE_PROBABILITY) {
+            true => simulation.create_rollback_phase().run_until_verdict(),
             false => Ok(()),
         }
     })

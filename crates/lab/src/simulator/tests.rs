@@ -57,6 +57,8 @@ fn quick_seeds_pass_and_reach_rare_branches() {
         "signer: nonces dropped on a clock jump",
         "submission: 429",
         "submission: 503",
+        "witness: gate stays closed",
+        "witness: running gateway stopped",
     ] {
         assert!(
             summary.counters.0.contains_key(name),
@@ -69,4 +71,26 @@ fn quick_seeds_pass_and_reach_rare_branches() {
 fn first_isolation_seeds_pass() {
     let summary = run_seeds(0..8, 4, |seed| run_isolation_seed(seed, false)).unwrap();
     assert_eq!(summary.failure_count, 0, "{summary}");
+}
+
+#[test]
+fn rollback_phase_fails_only_without_the_witnesses_checkpoints() {
+    let count_failures = |are_checkpoints_reported| {
+        let run_phase = |seed| {
+            let mut simulation = Simulation::new(seed, false);
+            let mut phase = simulation.create_rollback_phase();
+            phase.are_checkpoints_reported = are_checkpoints_reported;
+            phase.run_until_verdict().err()
+        };
+        let failures = Vec::from_iter((0..40).filter_map(run_phase));
+        assert!(
+            failures
+                .iter()
+                .all(|failure| failure.contains("serves without entry")),
+            "{failures:?}"
+        );
+        failures.len()
+    };
+    assert_eq!(count_failures(true), 0);
+    assert!(count_failures(false) >= 20);
 }
