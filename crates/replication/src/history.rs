@@ -21,7 +21,7 @@ const MAX_INCARNATION: u64 = 1 << 23;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BeginTerm {
     pub term_id: u128,
-    /// Sets [`History::has_member_witnesses`] for good. A leader repeats its entry to do that.
+    /// Sets [`History::has_member_witnesses`]. A leader repeats its entry to do that.
     pub has_member_witnesses: bool,
 }
 
@@ -111,14 +111,18 @@ impl History {
 
     /// A vote starts an incarnation before any entry does.
     pub(crate) fn raise_incarnation(&mut self, ballot: Ballot) {
-        self.incarnation = self.incarnation.max(ballot.get_incarnation());
+        if ballot.get_incarnation() > self.incarnation {
+            self.incarnation = ballot.get_incarnation();
+            // A restore may create a separate cluster, which no member ever reaches.
+            self.has_member_witnesses = false;
+        }
     }
 
     pub fn get_incarnation(&self) -> u64 {
         self.incarnation
     }
 
-    /// Returns whether the threshold of some group's members has ever stored a checkpoint.
+    /// Returns whether the threshold of some group's members has stored a checkpoint of this incarnation.
     pub fn has_member_witnesses(&self) -> bool {
         self.has_member_witnesses
     }

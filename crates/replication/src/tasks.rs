@@ -154,6 +154,7 @@ async fn run_raft(node: &Node) -> Result<(), Error> {
             &node.status,
             &node.preparations,
             raft,
+            node.config.witnesses.as_deref(),
         )
         .run()
         .await

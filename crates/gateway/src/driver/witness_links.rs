@@ -47,6 +47,15 @@ impl State {
     fn get_time(&self) -> Duration {
         (self.listening_since).map_or(Duration::ZERO, |since| since.elapsed())
     }
+
+    /// Returns the index of the last entry that needs a witness, unless the replica has stopped.
+    fn update_monitor(&mut self, replica: &Replica) -> Option<u64> {
+        let (history, last_change_index) = replica.get_history()?;
+        self.monitor
+            .update_stolen_keys(|key| replica.is_key_stolen(&key.0));
+        self.monitor.update_history(history);
+        Some(last_change_index)
+    }
 }
 
 /// Without a pinned registry key, only the keys of `manifest` count.
@@ -54,7 +63,6 @@ fn load_edition(manifest: Arc<Manifest>, registry_keys_path: &Path) -> WitnessEd
     WitnessEdition {
         header: None,
         registry_keys: RegistryKeys::load(registry_keys_path).ok(),
-        stolen_keys: manifest.iter_stolen_keys().collect(),
         manifest,
     }
 }
@@ -134,8 +142,7 @@ impl WitnessLinks {
     fn send_checkpoint(&self, replica: &Replica) -> Option<()> {
         let is_leading = replica.watch_status().borrow().leading_term.is_some();
         let mut state = self.lock_current_state();
-        let (history, last_change_index) = replica.get_history()?;
-        state.monitor.update_history(history);
+        let last_change_index = state.update_monitor(replica)?;
         let now = state.get_time();
         let (recipients, message) =
             is_leading.then(|| state.monitor.poll_checkpoint(now, last_change_index))??;
@@ -163,11 +170,10 @@ impl WitnessLinks {
                 continue;
             }
             let mut state = self.lock_current_state();
-            if let Some((history, _)) = replica.get_history() {
-                state.monitor.update_history(history);
-                if let Err(cause) = state.monitor.check_claims(&claims) {
-                    return cause;
-                }
+            if state.update_monitor(replica).is_some()
+                && let Err(cause) = state.monitor.check_claims(&claims)
+            {
+                return cause;
             }
         }
     }

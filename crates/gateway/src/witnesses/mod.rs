@@ -31,8 +31,6 @@ pub struct WitnessEdition {
     /// Of `manifest`. An edition that was never signed has none.
     pub header: Option<Signed<EditionHeader>>,
     pub registry_keys: Option<RegistryKeys>,
-    /// Those of later editions too.
-    pub stolen_keys: Vec<PublicKey>,
 }
 
 /// One gateway's side. Times count from the moment at which it began to accept links.
@@ -58,6 +56,11 @@ impl WitnessMonitor {
 
     pub fn get_edition_mut(&mut self) -> &mut WitnessEdition {
         &mut self.edition
+    }
+
+    /// A later edition than this gateway's may list the key of a claim as stolen.
+    pub fn update_stolen_keys(&mut self, is_stolen: impl Fn(&PublicKey) -> bool) {
+        self.reports.add_stolen_keys(is_stolen);
     }
 
     /// `history` must be committed.
@@ -131,7 +134,8 @@ impl WitnessMonitor {
 
     /// Fails with the cause if this gateway has to stop.
     pub fn check_claims(&self, claims: &[Claim]) -> Result<(), String> {
-        reports::check_claims(claims.iter(), &self.edition, &self.history)
+        self.reports
+            .check_claims(claims.iter(), &self.edition, &self.history)
     }
 
     /// `history` is that of the highest log. Its own account of the witnesses may be rolled back too,
@@ -141,7 +145,8 @@ impl WitnessMonitor {
         now: Duration,
         history: &History,
     ) -> Result<(), WitnessObjection> {
-        reports::check_claims(self.reports.iter_claims(), &self.edition, history)
+        self.reports
+            .check_claims(self.reports.iter_claims(), &self.edition, history)
             .map_err(WitnessObjection::RolledBack)?;
         let manifest = &self.edition.manifest;
         let has_reported = |key: &PublicKey| self.reports.has_reported(key);

@@ -23,6 +23,7 @@ pub struct Claim {
 #[derive(Default)]
 pub(super) struct Reports {
     reporter_keys: BTreeSet<PublicKey>,
+    stolen_keys: BTreeSet<PublicKey>,
     /// By witness, from its last report. Only those that the committed history does not settle.
     claims: BTreeMap<PublicKey, Vec<Claim>>,
 }
@@ -38,9 +39,8 @@ impl WitnessEdition {
 
     /// A replaced key must not stop the cluster, so a header counts only if its serial is higher.
     fn is_valid(&self, claim: &Claim) -> bool {
-        !self.stolen_keys.contains(&claim.gateway_key)
-            && (claim.header_serial > self.get_serial()
-                || lists_key(&self.manifest.get_document().gateways, &claim.gateway_key))
+        claim.header_serial > self.get_serial()
+            || lists_key(&self.manifest.get_document().gateways, &claim.gateway_key)
     }
 
     /// A restore or a declaration accepts the loss of entries, but not that of an edition.
@@ -97,11 +97,19 @@ impl Reports {
         self.reporter_keys.insert(witness_key);
         let claims = Vec::from_iter(
             (records.into_iter())
+                .filter(|record| !self.stolen_keys.contains(&record.gateway_key))
                 .filter(|record| !edition.is_settled(&record.checkpoint.body, history))
                 .filter_map(|record| edition.verify_record(&witness.name, record)),
         );
         if !claims.is_empty() {
             self.claims.insert(witness_key, claims);
+        }
+    }
+
+    pub fn add_stolen_keys(&mut self, is_stolen: impl Fn(&PublicKey) -> bool) {
+        for claims in self.claims.values_mut() {
+            let stolen_claims = claims.extract_if(.., |claim| is_stolen(&claim.gateway_key));
+            (self.stolen_keys).extend(stolen_claims.map(|claim| claim.gateway_key));
         }
     }
 
@@ -134,31 +142,35 @@ impl Reports {
             },
         )
     }
-}
 
-/// Names the latest checkpoint that objects to `history`.
-pub(super) fn check_claims<'a>(
-    claims: impl Iterator<Item = &'a Claim>,
-    edition: &WitnessEdition,
-    history: &History,
-) -> Result<(), String> {
-    let Some(claim) = claims
-        .filter(|claim| edition.is_valid(claim) && !edition.is_settled(&claim.checkpoint, history))
-        .max_by_key(|claim| (claim.checkpoint.incarnation, claim.checkpoint.index))
-    else {
-        return Ok(());
-    };
-    let Checkpoint {
-        incarnation, index, ..
-    } = claim.checkpoint;
-    Err(match incarnation < history.get_incarnation() {
-        true => format!(
-            "{}, from before a restore or a declaration; restore with the latest manifest",
-            edition.describe_later_serial(claim)
-        ),
-        false => format!(
-            "{} holds a checkpoint of log entry {index} of incarnation {incarnation} and serial {}, which this cluster lacks; start the gateways with their latest data and manifest, or accept the loss with `frostproof gateway restore`",
-            claim.witness_name, claim.checkpoint.serial
-        ),
-    })
+    /// Names the latest checkpoint that objects to `history`.
+    pub fn check_claims<'a>(
+        &self,
+        claims: impl Iterator<Item = &'a Claim>,
+        edition: &WitnessEdition,
+        history: &History,
+    ) -> Result<(), String> {
+        let Some(claim) = claims
+            .filter(|claim| !self.stolen_keys.contains(&claim.gateway_key))
+            .filter(|claim| {
+                edition.is_valid(claim) && !edition.is_settled(&claim.checkpoint, history)
+            })
+            .max_by_key(|claim| (claim.checkpoint.incarnation, claim.checkpoint.index))
+        else {
+            return Ok(());
+        };
+        let Checkpoint {
+            incarnation, index, ..
+        } = claim.checkpoint;
+        Err(match incarnation < history.get_incarnation() {
+            true => format!(
+                "{}, from before a restore or a declaration; restore with the latest manifest",
+                edition.describe_later_serial(claim)
+            ),
+            false => format!(
+                "{} holds a checkpoint of log entry {index} of incarnation {incarnation} and serial {}, which this cluster lacks; start the gateways with their latest data and manifest, or accept the loss with `frostproof gateway restore`",
+                claim.witness_name, claim.checkpoint.serial
+            ),
+        })
+    }
 }

@@ -18,7 +18,6 @@ fn create_monitor(deployment: &Deployment, history: &History) -> WitnessMonitor 
         manifest: Arc::new(deployment.to_manifest()),
         header: None,
         registry_keys: None,
-        stolen_keys: Vec::new(),
     };
     let mut monitor = WitnessMonitor::new(deployment.gateway_keys[0].clone(), edition);
     monitor.update_history(history.clone());
@@ -165,10 +164,7 @@ fn only_a_current_gateway_key_can_stop_a_gateway() {
 
     report(&mut monitor, &signer_keys, std::slice::from_ref(&valid));
     assert!(is_vetoed(&monitor, &old));
-    monitor
-        .get_edition_mut()
-        .stolen_keys
-        .push(valid.gateway_key);
+    monitor.update_stolen_keys(|key| *key == valid.gateway_key);
     assert!(!is_vetoed(&monitor, &old));
 }
 

@@ -184,7 +184,6 @@ impl RollbackPhase<'_> {
             manifest: self.manifest.clone(),
             header: None,
             registry_keys: None,
-            stolen_keys: Vec::new(),
         };
         Gateway {
             monitor: WitnessMonitor::new(self.deployment.gateway_keys[index].clone(), edition),

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use frostproof_client::{SignRequest, Statement};
+use frostproof_gateway::{Config, declare_lost};
 use frostproof_lab::{
     directory::{NodeSettings, Placement, RECORDS_DIRECTORY_NAME, Topology, create_cluster},
     harness::{Harness, StartOptions, WAIT_TIMEOUT, wait_until},
@@ -44,6 +45,23 @@ pub fn create_request(group: &str, payload: &str) -> SignRequest {
         payload: payload.to_owned().into(),
     };
     SignRequest::new(group.parse().unwrap(), statement)
+}
+
+/// Starts the three stopped gateways, whose disks were rolled back, and has them accept the loss.
+pub async fn accept_rollback(harness: &Harness) -> Result<()> {
+    harness.wipe_node("gateway-2")?;
+    for name in ["gateway-0", "gateway-1"] {
+        harness.restart_node(name)?;
+    }
+    let config = Config::load(&harness.cluster.get_node("gateway-0")?.config)?;
+    let declare = async || {
+        Ok(declare_lost(&config, vec!["gateway-2".to_owned()], true)
+            .await
+            .ok())
+    };
+    wait_until("gateway-0 accepts the declaration", declare).await?;
+    harness.restart_node("gateway-2")?;
+    harness.wait_until_ready().await
 }
 
 /// A cluster has 20 processes. With one test for each core, a process can wait seconds for the CPU.

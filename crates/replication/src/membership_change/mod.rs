@@ -21,12 +21,14 @@ use crate::config::Peer;
 use crate::error::Error;
 use crate::failover::{FailoverHandle, HandoverCause, HandoverPriority};
 use crate::fork::{check_unadded_peers, record_removed_learners};
+use crate::history::History;
 use crate::membership::{Membership, PeerList, PublicKey, RaftMembership};
 use crate::probe::Prober;
 use crate::rpc::PeerConnection;
 use crate::status::StatusPublisher;
 use crate::types::TypeConfig;
 use crate::unadded_peers::list_addable_keys;
+use crate::witnesses::Witnesses;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A replica has caught up if it holds what was committed this many checks ago. That exceeds the
@@ -39,6 +41,7 @@ pub(crate) struct MembershipDriver<'a> {
     status: &'a StatusPublisher,
     preparations: &'a Preparations,
     raft: &'a Raft,
+    witnesses: Option<&'a dyn Witnesses>,
     /// Of the last checks, oldest first.
     committed_end_indexes: VecDeque<u64>,
     /// Each dials only its entry's address.
@@ -52,6 +55,7 @@ impl<'a> MembershipDriver<'a> {
         status: &'a StatusPublisher,
         preparations: &'a Preparations,
         raft: &'a Raft,
+        witnesses: Option<&'a dyn Witnesses>,
     ) -> Self {
         Self {
             prober,
@@ -59,6 +63,7 @@ impl<'a> MembershipDriver<'a> {
             status,
             preparations,
             raft,
+            witnesses,
             committed_end_indexes: VecDeque::new(),
             address_checks: Vec::new(),
         }
@@ -182,7 +187,23 @@ impl<'a> MembershipDriver<'a> {
             .is_some_and(|client| client.data.is_connected())
         };
         let is_disk_blocked = self.status.borrow().is_disk_blocked;
+        let (applier, entry_log_id) = (
+            &self.prober.storage.applier,
+            metrics.membership_config.log_id(),
+        );
+        let has_learner = membership
+            .members
+            .keys()
+            .any(|id| membership.is_learner(*id));
+        let awaits_witnesses = (self
+            .witnesses
+            .filter(|_| has_learner && applier.can_store_history()))
+        .is_some_and(|witnesses| {
+            let index = entry_log_id.index().unwrap_or_default();
+            !witnesses.is_witnessed(&applier.read_history(History::clone), index)
+        });
         Observation {
+            awaits_witnesses,
             leader_id: metrics.id,
             committed,
             prepared,

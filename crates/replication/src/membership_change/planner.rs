@@ -37,6 +37,8 @@ pub(super) struct Observation {
     pub caught_up_ids: BTreeSet<u64>,
     /// The voters that run and can store an entry.
     pub writable_ids: BTreeSet<u64>,
+    /// Too few witnesses have stored a checkpoint that covers the last membership entry.
+    pub awaits_witnesses: bool,
 }
 
 impl Observation {
@@ -113,6 +115,8 @@ impl Observation {
         let is_ready = listed_ids.len() == self.committed.peers.len()
             && (&listed_ids - voters).is_subset(&self.caught_up_ids)
             && (&listed_ids & &self.caught_up_ids).len() * 2 > listed_ids.len();
+        // If the old voters are rolled back to before the addition, only the witnesses know of it.
+        let is_ready = is_ready && (listed_ids.is_subset(voters) || !self.awaits_witnesses);
         // A leader that is not listed stays until it has a successor.
         let next_voters = &listed_ids | &[self.leader_id].into();
         (is_ready && next_voters != *voters).then(|| {

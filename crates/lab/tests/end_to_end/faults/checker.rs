@@ -11,7 +11,7 @@ use frostproof_lab::{
 };
 
 use super::cluster::FaultCluster;
-use crate::support::PROGRAM;
+use crate::support::{PROGRAM, accept_rollback};
 
 /// Returns the exit code and the standard output.
 fn run_check(cluster: &FaultCluster, arguments: &[&str]) -> (Option<i32>, Vec<u8>) {
@@ -23,9 +23,8 @@ fn run_check(cluster: &FaultCluster, arguments: &[&str]) -> (Option<i32>, Vec<u8
     (output.status.code(), output.stdout)
 }
 
-/// D2 does not cover this: no gateway can tell that all disks went back in time.
 #[tokio::test(flavor = "multi_thread")]
-async fn rollback_of_every_gateway_breaks_p2() {
+async fn accepted_rollback_of_every_gateway_breaks_p2() {
     let cluster = FaultCluster::start().await;
     let names = cluster.list_node_names(NodeRole::Gateway);
     for name in &names {
@@ -36,7 +35,7 @@ async fn rollback_of_every_gateway_breaks_p2() {
     for name in &names {
         cluster.restore_disk(name).unwrap();
     }
-    cluster.restart_nodes(&names).await.unwrap();
+    accept_rollback(&cluster).await.unwrap();
 
     let (code, output) = run_check(&cluster, &["--json", "-"]);
     let report: CheckReport = serde_json::from_slice(&output).unwrap();

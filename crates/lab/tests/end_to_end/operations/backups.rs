@@ -214,7 +214,7 @@ async fn restored_cluster_signs_beside_the_running_leader_of_the_old_one() {
     write_backup(&load_config(&cluster, GATEWAYS[0]), &path)
         .await
         .unwrap();
-    // Each restore raises the term, so the old cluster has the higher one after two of its own.
+    // Each restore raises the term, so only the witnesses can tell a third one how far to raise it.
     let (config, mut source) = (load_config(&cluster, GATEWAYS[0]), path.clone());
     let mut old_token = String::new();
     for index in 0..2 {
@@ -265,7 +265,7 @@ async fn restored_cluster_signs_beside_the_running_leader_of_the_old_one() {
     );
     let client = Client::new(ClientOptions::new(&urls, Some(&admin_token))).unwrap();
     let (_, term) = wait_for_leader_and_term(&client).await;
-    assert!(term < old_term, "term {term}, old_term {old_term}");
+    assert!(term > old_term, "term {term}, old_term {old_term}");
 
     cluster.resume_node(&old_leader).unwrap();
     for name in cluster.list_node_names(NodeRole::Coordinator) {

@@ -5,7 +5,7 @@ use frostproof_lab::harness::wait_until;
 use serde_json::json;
 
 use super::create_cheaters;
-use crate::support::TestCluster;
+use crate::support::{TestCluster, accept_rollback};
 
 async fn assert_signers_return_evidence(is_restarted: fn(&str) -> bool) {
     let mut behaviors = create_cheaters("group-1", 1);
@@ -52,9 +52,7 @@ async fn assert_signers_return_evidence(is_restarted: fn(&str) -> bool) {
     {
         cluster.restart_node(&node.name).unwrap();
     }
-    for name in &gateways {
-        cluster.restart_node(name).unwrap();
-    }
+    accept_rollback(&cluster).await.unwrap();
     let get_ids = async || Ok(get_exclusion_id().await.zip(get_ban_id().await));
     let ids = wait_until("the evidence is stored again", get_ids).await;
     // The headers that running signers report again may prove the ban with another pair.
