@@ -83,6 +83,14 @@ impl Membership {
         matches!(&self.voter_sets[..], [voters] if voters.len() == 1)
     }
 
+    pub fn list_voters(&self) -> PeerList {
+        let voters = (self.members.iter()).filter(|(node_id, _)| !self.is_learner(**node_id));
+        PeerList {
+            serial: self.serial,
+            peers: voters.map(|(_, peer)| peer.clone()).collect(),
+        }
+    }
+
     pub fn is_learner(&self, node_id: u64) -> bool {
         self.members.contains_key(&node_id)
             && !(self.voter_sets.iter()).any(|voters| voters.contains(&node_id))

@@ -106,10 +106,12 @@ impl<'a> MembershipDriver<'a> {
             let step = Step::SetMembers(Membership::clone(&peers.initial_membership));
             return Ok(self.perform_step(&metrics, step).await);
         }
-        // Even without a list, a leader completes the change of an earlier one.
+        // Without a list, a leader only completes the change of an earlier one, and prepares the first list.
         let committed = match committed {
             Some(list) => list,
-            None if membership.voter_sets.len() > 1 => PeerList::default(),
+            None if membership.voter_sets.len() > 1 || preparation.is_some() => {
+                membership.list_voters()
+            }
             None => return Ok(false),
         };
         self.update_address_checks(&membership, &committed, &prepared);

@@ -347,10 +347,8 @@ async fn voters_follow_the_committed_list_and_not_a_later_configuration() {
     }
     deployment.serial -= 5;
     deployment.start_voters(&[0, 1, 2]).await;
-    // No replica has a committed list to compare this one with.
-    let preparation =
-        (deployment.cluster.get_replica(0)).prepare_members(100, deployment.list_peers(&[0, 1, 2]));
-    assert!(preparation.await.is_err());
+    // The first list is prepared although no replica has a committed one.
+    deployment.prepare_peers(0, &[1, 2]).await.unwrap();
     // A leader that had acted on its configuration would ignore this lower serial.
     deployment.publish_peers(&[1, 2], &[0, 1, 2]);
     deployment.start_voters(&[1, 2]).await;
