@@ -94,7 +94,6 @@ impl Applier<'_> {
             Command::PruneAndKeepBindings {
                 finished_before_unix_ms,
             } => {
-                self.reader.lock().prune_cutoff_unix_ms = Some(finished_before_unix_ms);
                 let unconfirmed_end_sequence = self.read_unconfirmed_end_sequence()?;
                 let is_expired = |sequence, outcome: &Outcome, is_time_confirmed| {
                     is_time_confirmed

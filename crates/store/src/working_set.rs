@@ -90,7 +90,6 @@ pub(crate) struct WorkingSet {
     pub(crate) retention_policy: Arc<RetentionPolicy>,
     pub(crate) edition_head: watch::Sender<Option<EditionHead>>,
     pub(crate) activity: Activity,
-    pub(crate) prune_cutoff_unix_ms: Option<u64>,
     /// The writer takes these, and wakes their waiters and frees their payloads outside the lock.
     pub(crate) finished: Vec<(PendingRequest, Arc<Outcome>)>,
     subscriber: Option<mpsc::UnboundedSender<StoreEvent>>,
