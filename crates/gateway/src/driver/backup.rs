@@ -172,8 +172,9 @@ pub async fn restore_source(
 
     let (reader, admin_token) = (store.get_reader(), generate_token());
     let create_commands = || {
-        let revocations = (reader.list_tokens().into_iter()).map(|token| Command::RevokeToken {
+        let revocations = (reader.list_tokens().into_iter()).map(|token| Command::ArchiveToken {
             token_hash: token.token_hash,
+            unix_ms: get_unix_ms(),
         });
         [
             Command::RaiseCommandVersion(COMMAND_VERSION),

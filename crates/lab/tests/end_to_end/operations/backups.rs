@@ -112,6 +112,11 @@ async fn restore_revokes_all_tokens_and_refuses_a_surviving_disk() {
         signed.signature
     );
     assert!(!is_request_stored(&client, &lost.id).await);
+    let revoked_tokens = client.list_revoked_tokens().await.unwrap();
+    assert_eq!(
+        Vec::from_iter(revoked_tokens.iter().map(|token| &token.name)),
+        ["admin", "leaked"]
+    );
     client
         .sign(&create_request("group-0", "new"), WAIT_TIMEOUT)
         .await
