@@ -36,6 +36,9 @@ Until a handler reads it, an HTTP/2 connection buffers up to 1 MiB of a body. A 
 token's calls into 503, and would have missed known tokens during an election. A call that waits for a barrier is instead charged what its connection can buffer, and all
 unknown tokens share one part of that budget.
 
+Two earlier checks on real processes depended on the old behavior. One read `/metrics` without a leader, and is now `rejections_without_a_leader_are_counted`. The other
+killed a gateway during the second that `DELETE` slept; `revocation_whose_response_was_lost_succeeds_only_for_a_token_that_existed` covers that.
+
 ## The simulator
 
 A quarter of the seeds revoke tokens. Of the first 400 seeds, 23 fail without the look-up's token check, and 11 if `Unauthorized` is answered at once. With revocations in every

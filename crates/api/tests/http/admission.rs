@@ -1,3 +1,5 @@
+use std::sync::atomic::Ordering;
+
 use std::{sync::Arc, time::Duration};
 
 use frostproof_api::{AdmissionLimits, HttpOptions};
@@ -53,6 +55,23 @@ async fn full_group_rejects_new_requests_but_not_retries_or_other_groups() {
         metrics.contains("frostproof_http_rejected_requests_total{status=\"429\"} 1\n"),
         "{metrics}"
     );
+}
+
+#[tokio::test]
+async fn rejections_without_a_leader_are_counted() {
+    let (_cluster, _leader, follower) = Cluster::start(Default::default()).await;
+    let (client, body) = (&follower.client, create_dsse_body("release"));
+    (follower.replica.is_partitioned).store(true, Ordering::Relaxed);
+    for index in 0..20 {
+        let reply = client
+            .submit_request("group-0", &index.to_string(), &body, 0)
+            .await;
+        reply.expect_problem(503, "unavailable");
+    }
+    (follower.replica.is_partitioned).store(false, Ordering::Relaxed);
+    let metrics = client.get("/metrics").await.text;
+    let expected_line = "frostproof_http_rejected_requests_total{status=\"503\"} 20\n";
+    assert!(metrics.contains(expected_line), "{metrics}");
 }
 
 #[tokio::test]

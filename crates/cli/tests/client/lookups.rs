@@ -1,6 +1,6 @@
 //! `frostproof status`, `groups`, `requests` and `tokens`, and HTTPS.
 
-use std::fs;
+use std::{fs, time::Instant};
 
 use frostproof_provision::files::{Access, replace_file};
 
@@ -58,6 +58,22 @@ fn shows_status_groups_and_pages_of_requests() {
     );
     assert_contains(&harness.run_command("groups", 0).stdout, "3 of 5");
     assert_contains(&harness.run_command("groups group-1", 0).stdout, "signer-4");
+}
+
+#[test]
+fn status_without_a_leader_shows_the_cause() {
+    let mut harness = Harness::start_default();
+    for name in ["gateway-1", "gateway-2"] {
+        harness.supervisor.kill_node(name).unwrap();
+    }
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        let stderr = harness.run_command("status --timeout-seconds=2", 1).stderr;
+        if stderr.contains("cannot confirm that its state is current: no leader is known") {
+            return;
+        }
+        assert!(Instant::now() < deadline, "{stderr}");
+    }
 }
 
 #[test]
