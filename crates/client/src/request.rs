@@ -2,7 +2,6 @@
 
 use frostproof_protocol::{
     Authorization, Canonical, Hash, Name, Priority, RequesterSignature, SigningKey, Statement,
-    get_public_key, sign_message,
 };
 use serde::Serialize;
 
@@ -46,10 +45,7 @@ impl SignRequest {
             descriptor_hash,
             statement_hash: self.statement.compute_hash(),
         };
-        self.authorization = Some(RequesterSignature {
-            requester_key: get_public_key(requester_key),
-            signature: sign_message(requester_key, &authorization.to_canonical_bytes()),
-        });
+        self.authorization = Some(RequesterSignature::sign(&authorization, requester_key));
     }
 
     /// Returns the body of the single call, whose path and header carry the group and the key.

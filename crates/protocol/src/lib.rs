@@ -33,8 +33,8 @@ pub use names::{Name, NameError};
 pub use package_builder::PackageBuilder;
 pub use request::{
     Authorization, DigestAlgorithm, Format, MAX_PAYLOAD_BYTES, MinisignStatement, OpenpgpDocument,
-    OpenpgpStatement, PayloadLimit, PolicyDecline, PolicyReason, Priority, RequesterSignature,
-    Statement,
+    OpenpgpStatement, PayloadLimit, PolicyDecline, PolicyReason, Priority, RefusalCode,
+    RequesterSignature, Statement, derive_request_id,
 };
 pub use round::{CommitmentPackage, PackageCommitment, RoundHeader, RoundId, ShareEnvelope};
 pub use signed::{SignatureError, Signed, get_public_key, sign_message, verify_signature};

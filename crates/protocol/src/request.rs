@@ -6,9 +6,50 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de};
 
-use crate::{Canonical, Hash, Name, PublicKey, RequestId, Signature, json::base64_bytes};
+use crate::{
+    Canonical, Hash, Name, PublicKey, RequestId, Signature, SigningKey, get_public_key,
+    json::base64_bytes, sign_message,
+};
 
 pub const MAX_PAYLOAD_BYTES: usize = 8 << 20;
+
+/// Derives the id from the idempotency key, so that the key needs no index of its own (P7).
+pub fn derive_request_id(group: &Name, idempotency_key: &str) -> RequestId {
+    let input = borsh::to_vec(&("frostproof/v1/request-id", group, idempotency_key))
+        .expect("no field reaches 4 GiB");
+    let mut id = [0; 16];
+    id.copy_from_slice(&Hash::digest(&input).0[..16]);
+    RequestId(id)
+}
+
+/// The causes that the gateway can verify itself (S3). It is stored, so variants are only added.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum RefusalCode {
+    GroupBelowThreshold,
+    PolicyDeclined,
+    DeadlineExceeded,
+    /// This and the later variants need command version 2.
+    Cancelled,
+    GroupRetired,
+    /// Its gateway's key was stolen.
+    AuthorizationRevoked,
+    /// It was pending in the source of a restore. Needs command version 4.
+    Restored,
+}
+
+impl RefusalCode {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::GroupBelowThreshold => "group_below_threshold",
+            Self::PolicyDeclined => "policy_declined",
+            Self::DeadlineExceeded => "deadline_exceeded",
+            Self::Cancelled => "cancelled",
+            Self::GroupRetired => "group_retired",
+            Self::AuthorizationRevoked => "authorization_revoked",
+            Self::Restored => "restored",
+        }
+    }
+}
 
 /// The largest payload of a group, or of a member's release, in bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -262,6 +303,15 @@ impl Canonical for Authorization {
 pub struct RequesterSignature {
     pub requester_key: PublicKey,
     pub signature: Signature,
+}
+
+impl RequesterSignature {
+    pub fn sign(authorization: &Authorization, requester_key: &SigningKey) -> Self {
+        Self {
+            requester_key: get_public_key(requester_key),
+            signature: sign_message(requester_key, &authorization.to_canonical_bytes()),
+        }
+    }
 }
 
 #[derive(

@@ -7,15 +7,7 @@ use frostproof_protocol::{
     Accusation, Case, Hash, MemberIndex, Name, Priority, PublicKey, RequestId, RequesterSignature,
     Signature, Signed, Statement, wire::AttemptSummary,
 };
-
-/// Derives the id from the idempotency key, so that the key needs no index of its own (P7).
-pub fn derive_request_id(group: &Name, idempotency_key: &str) -> RequestId {
-    let input = borsh::to_vec(&("frostproof/v1/request-id", group, idempotency_key))
-        .expect("no field reaches 4 GiB");
-    let mut id = [0; 16];
-    id.copy_from_slice(&Hash::digest(&input).0[..16]);
-    RequestId(id)
-}
+pub use frostproof_protocol::{RefusalCode, derive_request_id};
 
 /// The immutable fields of a request, without its statement.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -90,35 +82,6 @@ pub enum RequestResult {
         code: RefusalCode,
         detail: String,
     },
-}
-
-/// The causes that the gateway can verify itself (S3).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub enum RefusalCode {
-    GroupBelowThreshold,
-    PolicyDeclined,
-    DeadlineExceeded,
-    /// This and the later variants need command version 2.
-    Cancelled,
-    GroupRetired,
-    /// Its gateway's key was stolen.
-    AuthorizationRevoked,
-    /// It was pending in the source of a restore. Needs command version 4.
-    Restored,
-}
-
-impl RefusalCode {
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::GroupBelowThreshold => "group_below_threshold",
-            Self::PolicyDeclined => "policy_declined",
-            Self::DeadlineExceeded => "deadline_exceeded",
-            Self::Cancelled => "cancelled",
-            Self::GroupRetired => "group_retired",
-            Self::AuthorizationRevoked => "authorization_revoked",
-            Self::Restored => "restored",
-        }
-    }
 }
 
 /// A stored request. `outcome` is `None` while it is pending.

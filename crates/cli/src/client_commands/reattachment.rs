@@ -12,8 +12,9 @@ use std::{
 use anyhow::{Result, ensure};
 use frostproof_client::{Client, Error, RequestState, RequestStatus, SignRequest};
 use frostproof_formats::{ExistingSignature, OPENPGP_KEY_UNIX_SECONDS};
-use frostproof_protocol::{MinisignStatement, RequestId, Statement};
-use frostproof_store::{RefusalCode, derive_request_id};
+use frostproof_protocol::{
+    MinisignStatement, RefusalCode, RequestId, Statement, derive_request_id,
+};
 use tokio::sync::OnceCell;
 
 use super::key_chain::KeyChain;

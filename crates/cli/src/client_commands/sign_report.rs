@@ -9,8 +9,7 @@ use std::{
 use anyhow::Result;
 use frostproof_check::escape_control_characters;
 use frostproof_client::Error;
-use frostproof_protocol::RequestId;
-use frostproof_store::RefusalCode;
+use frostproof_protocol::{RefusalCode, RequestId};
 use serde::Serialize;
 
 use super::{

@@ -19,8 +19,7 @@ use frostproof_formats::{
     ExistingSignature, FILE_NAMESPACE, create_next_statement, create_openpgp_statement,
     create_statement, encode_signature_file,
 };
-use frostproof_protocol::{Canonical, Format, Hash};
-use frostproof_store::derive_request_id;
+use frostproof_protocol::{Canonical, Format, Hash, derive_request_id};
 
 use crate::{harness::*, signing::relay_bytes};
 
