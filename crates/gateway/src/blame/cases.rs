@@ -389,7 +389,7 @@ impl Blame {
     /// Lets the next leader add to these answers, whose senders it may never reach (P4).
     pub(super) fn save_answers(&self, context: &mut Context, key: CaseKey) {
         let case = &self.cases[&key];
-        if !case.is_decided && context.reader.get_command_version() >= 3 {
+        if !case.is_decided {
             context.propose(Command::SaveAnswers {
                 key,
                 case_id: case.record.case_id,

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use frostproof_evidence::{fixture::FixtureRound, verify_equivocation, verify_exclusion};
 use frostproof_protocol::*;
-use frostproof_store::Store;
 
 use crate::{
     blame::{
@@ -114,31 +113,29 @@ fn header_of_a_member_that_was_paused_for_an_hour_still_bans_its_coordinator() {
 }
 
 #[test]
-fn accusations_of_different_terms_add_up_from_command_version_3() {
-    for (command_version, expected_count) in [(2, 0), (3, 1)] {
-        let mut harness = Harness::with_store(Store::create_in_memory_at_version(command_version));
-        let round = create_round(&harness, b"m", 0);
-        let proof = round.create_invalid_proof(0);
-        submit_transcript(&mut harness, &round, &proof);
-        for accusers in [1..3, 2..5, 5..7] {
-            harness.change_leader();
-            send_accusations(&mut harness, &round, &proof, accusers);
-            harness.advance_clock(1000);
-        }
-        // Fewer than f + 1 members have answered this leader, so the others may still be reconnecting.
-        harness.advance_clock(22_000);
-        assert_eq!(get_exclusion_count(&harness), 0);
+fn accusations_of_different_terms_add_up() {
+    let mut harness = Harness::new();
+    let round = create_round(&harness, b"m", 0);
+    let proof = round.create_invalid_proof(0);
+    submit_transcript(&mut harness, &round, &proof);
+    for accusers in [1..3, 2..5, 5..7] {
+        harness.change_leader();
+        send_accusations(&mut harness, &round, &proof, accusers);
         harness.advance_clock(1000);
-        let evidence_ids = (harness.reader)
-            .read_exclusions(|records| Vec::from_iter(records.iter().map(|item| item.evidence_id)));
-        assert_eq!(evidence_ids.len(), expected_count);
-        for evidence_id in evidence_ids {
-            let evidence = harness.reader.get_evidence(&evidence_id).unwrap();
-            let Some(Evidence::Exclusion(bundle)) = evidence else {
-                panic!("the exclusion's evidence is {evidence:?}");
-            };
-            verify_exclusion(&harness.manifest, &bundle).unwrap();
-        }
+    }
+    // Fewer than f + 1 members have answered this leader, so the others may still be reconnecting.
+    harness.advance_clock(22_000);
+    assert_eq!(get_exclusion_count(&harness), 0);
+    harness.advance_clock(1000);
+    let evidence_ids = (harness.reader)
+        .read_exclusions(|records| Vec::from_iter(records.iter().map(|item| item.evidence_id)));
+    assert_eq!(evidence_ids.len(), 1);
+    for evidence_id in evidence_ids {
+        let evidence = harness.reader.get_evidence(&evidence_id).unwrap();
+        let Some(Evidence::Exclusion(bundle)) = evidence else {
+            panic!("the exclusion's evidence is {evidence:?}");
+        };
+        verify_exclusion(&harness.manifest, &bundle).unwrap();
     }
 }
 
