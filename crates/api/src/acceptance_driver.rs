@@ -23,7 +23,7 @@ use crate::{
     config::AdmissionLimits,
     context::ApiContext,
     disk_space::DiskMonitor,
-    group_binding::create_unlisted_group_problem,
+    group_binding::{confirm_rejection, create_unlisted_group_problem},
     jobs::Jobs,
     local_state::LocalState,
     problem::{ErrorCode, Problem},
@@ -77,6 +77,7 @@ impl AcceptanceDriver {
                 let group = &request.as_ref().ok()?.group;
                 (manifest.get_group(group).is_none()).then(|| (index, group.clone()))
             }));
+        let edition_check = self.state.check_edition(&manifest);
         let mut submissions = Vec::with_capacity(requests.len());
         let mut rejections = Vec::new();
         let answers = join_all(requests.into_iter().map(|request| {
@@ -94,7 +95,12 @@ impl AcceptanceDriver {
             });
             match submission {
                 Err(problem) => rejections.push((sender, problem)),
-                Ok(submission) => submissions.push((sender, submission)),
+                Ok(mut submission) => {
+                    if let Err(problem) = &edition_check {
+                        submission.reject_request(problem);
+                    }
+                    submissions.push((sender, submission))
+                }
             }
             receiver.map(|answer| {
                 answer
@@ -126,12 +132,13 @@ impl AcceptanceDriver {
                 Box::pin(driver.confirm_unknown_groups(&mut answers, unlisted_groups, received_at))
                     .await;
             }
-            let problems = answers
+            // Each rejection has passed the read barrier of a look-up.
+            for problem in answers
                 .iter_mut()
-                .filter_map(|answer| answer.as_mut().err());
-            driver
-                .state
-                .replace_outdated_rejections(&manifest, problems);
+                .filter_map(|answer| answer.as_mut().err())
+            {
+                *problem = confirm_rejection(problem.clone(), &manifest, &driver.state.reader);
+            }
             answers
         }
     }

@@ -189,12 +189,6 @@ impl Authenticator {
         Ok(Caller { token, received_at })
     }
 
-    /// Fails if the token's revocation has been committed, even during the call.
-    pub async fn confirm_token(&self, token: &TokenRecord) -> Result<(), Problem> {
-        self.barrier.synchronize(Instant::now()).await?;
-        self.check_token(&token.token_hash).map(drop)
-    }
-
     /// Judges by the local token table, which may lag.
     pub fn check_token(&self, token_hash: &Hash) -> Result<Arc<TokenRecord>, Problem> {
         let token = (self.reader.get_token(token_hash)).ok_or_else(Problem::from_revoked_token)?;

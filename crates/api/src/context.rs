@@ -9,13 +9,14 @@ use frostproof_store::{ClusterView, StoreReader};
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
-use crate::{command_log::CommandLog, metrics::ApiMetrics};
+use crate::{command_log::CommandLog, edition_service::EditionService, metrics::ApiMetrics};
 
 /// What the gateway supplies to the API.
 pub struct ApiContext {
     pub replica: Arc<dyn CommandLog>,
     pub reader: StoreReader,
     pub manifest: watch::Receiver<Arc<Manifest>>,
+    pub editions: Arc<dyn EditionService>,
     pub publisher: Arc<Publisher>,
     /// Authorizes token clients' statements, in groups that list it as a requester.
     pub node_key: SigningKey,

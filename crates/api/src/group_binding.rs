@@ -23,6 +23,24 @@ pub(crate) fn resolve_group(
         .ok_or_else(|| create_unknown_group_problem(id))
 }
 
+/// Makes a rejection that follows from `manifest` retryable, unless that is the committed edition.
+/// `reader` must have passed a read barrier that began after the call.
+pub fn confirm_rejection(problem: Problem, manifest: &Manifest, reader: &StoreReader) -> Problem {
+    match reader.get_edition_head() {
+        Some(head)
+            if problem.get_code().depends_on_manifest() && head.digest != manifest.get_digest() =>
+        {
+            let detail = format!(
+                "serial {} is committed, and this gateway had loaded serial {}, by which {problem}",
+                head.serial,
+                manifest.get_document().serial
+            );
+            Problem::new(ErrorCode::ManifestMismatch, detail)
+        }
+        _ => problem,
+    }
+}
+
 pub(crate) fn create_unknown_group_problem(id: &str) -> Problem {
     Problem::new(
         ErrorCode::GroupNotFound,

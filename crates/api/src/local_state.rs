@@ -1,9 +1,8 @@
 //! What this gateway has applied, loaded and heard from the leader, and the look-ups that need a
 //! read barrier only if the local answer can be outdated.
 
-use std::{cell::LazyCell, io, sync::Arc};
+use std::{io, sync::Arc};
 
-use frostproof_distribution::Publisher;
 use frostproof_protocol::{Group, Manifest, Name, PublicKey, RequestId, get_public_key};
 use frostproof_store::{ClusterView, RequestStatus, StoreReader};
 use tokio::{sync::watch, time::Instant};
@@ -11,7 +10,8 @@ use tokio::{sync::watch, time::Instant};
 use crate::{
     barrier::ReadBarrier,
     context::ApiContext,
-    group_binding::resolve_group,
+    edition_service::EditionService,
+    group_binding::{confirm_rejection, resolve_group},
     jobs::Jobs,
     problem::{ErrorCode, Problem},
 };
@@ -19,11 +19,11 @@ use crate::{
 pub(crate) struct LocalState {
     pub reader: StoreReader,
     pub barrier: Arc<ReadBarrier>,
+    pub editions: Arc<dyn EditionService>,
     /// This gateway's node key.
     pub own_key: PublicKey,
     manifest: watch::Receiver<Arc<Manifest>>,
     cluster_view: watch::Receiver<Arc<ClusterView>>,
-    publisher: Arc<Publisher>,
     jobs: Arc<Jobs>,
 }
 
@@ -35,7 +35,7 @@ impl LocalState {
             own_key: get_public_key(&context.node_key),
             manifest: context.manifest.clone(),
             cluster_view: context.cluster_view.clone(),
-            publisher: context.publisher.clone(),
+            editions: context.editions.clone(),
             jobs,
         })
     }
@@ -48,38 +48,41 @@ impl LocalState {
         self.manifest.borrow().clone()
     }
 
+    /// Fails if the answers of `manifest` would be wrong for longer than a load takes.
+    pub fn check_edition(&self, manifest: &Manifest) -> Result<(), Problem> {
+        // The file that seeds an empty disk may never be committed.
+        let describe_uncommitted = || {
+            let (head, serial) = (
+                self.reader.get_edition_head()?,
+                manifest.get_document().serial,
+            );
+            (serial >= head.serial && manifest.get_digest() != head.digest).then(|| {
+                format!(
+                    "this gateway has not loaded the committed serial {}",
+                    head.serial
+                )
+            })
+        };
+        match self
+            .editions
+            .get_load_failure()
+            .or_else(describe_uncommitted)
+        {
+            Some(cause) => Err(Problem::new(ErrorCode::ManifestMismatch, cause)),
+            None => Ok(()),
+        }
+    }
+
     /// Returns the group, unless the cluster had bound `id` to another descriptor by `instant`.
     pub async fn load_group(&self, id: &str, instant: Instant) -> Result<Arc<Group>, Problem> {
         // A binding is immutable.
         if self.reader.get_group_binding(id).is_none() {
             self.barrier.synchronize(instant).await?;
+            self.check_edition(&self.get_manifest())?;
         }
         let manifest = self.get_manifest();
-        let mut group = resolve_group(&manifest, &self.reader, id);
-        self.replace_outdated_rejections(&manifest, group.as_mut().err());
-        group
-    }
-
-    /// Makes the rejections that follow from `manifest` retryable, if another gateway has a later edition.
-    pub fn replace_outdated_rejections<'a>(
-        &self,
-        manifest: &Manifest,
-        problems: impl IntoIterator<Item = &'a mut Problem>,
-    ) {
-        let serial = manifest.get_document().serial;
-        let is_outdated = LazyCell::new(|| {
-            let serials = self.publisher.list_loaded_serials();
-            (manifest.get_document().gateways.iter())
-                .any(|gateway| serials.get(&gateway.key) > Some(&serial))
-        });
-        for problem in problems {
-            if problem.get_code().depends_on_manifest() && *is_outdated {
-                let detail = format!(
-                    "another gateway has a later edition than serial {serial}, by which {problem}"
-                );
-                *problem = Problem::new(ErrorCode::ManifestMismatch, detail);
-            }
-        }
+        resolve_group(&manifest, &self.reader, id)
+            .map_err(|problem| confirm_rejection(problem, &manifest, &self.reader))
     }
 
     /// Returns the request as it was at some time after `instant`, if `is_visible` accepts its group.

@@ -1,7 +1,7 @@
 //! The calls that publish a manifest and enroll in it. The provision crate defines their documents.
 
 use bytes::Bytes;
-use frostproof_protocol::{Enrollment, Name, Signed};
+use frostproof_protocol::{Enrollment, Name, Signature, Signed};
 use reqwest::Method;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -19,6 +19,9 @@ pub struct ManifestStatus {
     pub conflicting_gateways: Vec<Name>,
     /// The same for coordinators.
     pub conflicting_coordinators: Vec<Name>,
+    /// The same for signers. Release 0.3.0 omits the field.
+    #[serde(default)]
+    pub conflicting_signers: Vec<Name>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,14 +41,26 @@ pub struct Uploads<S> {
 
 /// These calls need an admin token.
 impl Client {
-    /// Returns once a majority of the gateways has stored the edition.
+    /// Returns once the edition is committed.
     ///
     /// A refusal after an attempt with an unknown outcome is returned as [`Error::Timeout`].
     pub async fn publish_manifest(
         &self,
         signed_manifest: &impl Serialize,
     ) -> Result<ManifestStatus, Error> {
-        let call = Call::new(Method::PUT, &["manifest"]).set_body(signed_manifest);
+        self.publish_edition(signed_manifest, None).await
+    }
+
+    /// Like [`Self::publish_manifest`], with the registry's signature of the edition's header.
+    pub async fn publish_edition(
+        &self,
+        signed_manifest: &impl Serialize,
+        header_signature: Option<Signature>,
+    ) -> Result<ManifestStatus, Error> {
+        let mut call = Call::new(Method::PUT, &["manifest"]).set_body(signed_manifest);
+        if let Some(signature) = header_signature {
+            call = call.add_header("edition-header-signature", &signature.to_string())?;
+        }
         self.execute_lookup(call.mark_publication().set_wait(PUBLICATION_WAIT_SECONDS))
             .await?
             .parse_body()

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use frostproof_protocol::{
-    Enrollment, Signed,
+    Enrollment, Hash, PublicKey, Signed,
     wire::{decode_message, encode_message},
 };
 use frostproof_provision::publication::{EditionDigest, PartSignature};
@@ -19,15 +19,24 @@ pub(crate) enum ToPublisher {
     Loaded { serial: u64 },
     /// Asks for the sender's part of the newest edition, as the JSON of a `SignedManifest`.
     Fetch,
-    /// A signer's last uploaded enrollment, which a restore may have lost. Sent when a link of
-    /// version 3 starts.
+    /// A signer's last uploaded enrollment, which a restore may have lost. Sent when a link starts.
     Enrollment(Box<Signed<Enrollment>>),
-    /// A gateway's answer to an `Offer` whose signatures it has stored. Since link version 3.
+    /// A gateway's answer to an `Offer` whose signatures it has stored. Only release 0.3.0 reads it.
     Stored(PartSignature),
-    /// Precedes `Loaded` while the node runs a later edition from memory. Since link version 3.
+    /// Precedes `Loaded` while the node runs a later edition from memory.
     Unsaved { serial: u64 },
-    /// Precedes the `Loaded` of a gateway or coordinator: the edition that it runs. Since link version 3.
+    /// Precedes `Loaded`: the manifest or extract that the node runs. A signer of release 0.3.0 omits it.
     Digest(EditionDigest),
+    /// Since link version 4.
+    Files(GatewayFiles),
+}
+
+/// What decides whether a gateway can run a committed edition.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct GatewayFiles {
+    /// Of the latest edition in its files.
+    pub digest: Hash,
+    pub registry_keys: Vec<PublicKey>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use frostproof_protocol::{Manifest, PublicKey, Role};
 use frostproof_provision::{
     Extractor,
-    publication::{PartSignature, Signatures, SignedManifest},
+    publication::{EditionDigest, PartSignature, Signatures, SignedManifest},
 };
 
 use crate::message::Offer;
@@ -14,7 +14,7 @@ use crate::message::Offer;
 pub(crate) struct Publication {
     manifest: Arc<Manifest>,
     extractor: Extractor<Arc<Manifest>>,
-    signatures: Signatures,
+    pub signatures: Signatures,
     header_json: Bytes,
 }
 
@@ -36,6 +36,11 @@ impl Publication {
 
     pub fn get_signature(&self) -> PartSignature {
         self.signatures.document
+    }
+
+    pub fn get_extract_digest(&self, signer_index: usize) -> EditionDigest {
+        let content = self.signatures.extracts[signer_index].content;
+        EditionDigest::new(self.manifest.get_document(), content)
     }
 
     /// Returns `None` unless the node with `key` is listed and may need this edition.

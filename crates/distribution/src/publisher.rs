@@ -1,19 +1,20 @@
-//! A gateway's side: keeps the newest signed edition, offers it, and tracks the nodes' serials.
+//! A gateway's side: offers its signed edition, and tracks the editions that the nodes report.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
+    fs,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::Bytes;
 use frostproof_protocol::{Enrollment, Manifest, PublicKey, Role, Signed, json::parse_json};
 use frostproof_provision::publication::{
-    EditionDigest, PartSignature, RegistryKeys, Signatures, SignedManifest,
+    EditionDigest, PartSignature, RegistryKeys, SIGNATURES_FILE_NAME, Signatures, SignedManifest,
 };
-use frostproof_transport::{Link, LinkEvent, LinkId, LinkVersion};
+use frostproof_transport::{Link, LinkEvent, LinkId};
 use tokio::{
     runtime::Handle,
     sync::{self, Notify, Semaphore},
@@ -22,8 +23,8 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    EditionSource, InstallationFailure, Installer,
-    message::{Offer, ToPublisher, ToSubscriber, decode_frame, send_message},
+    Installer,
+    message::{GatewayFiles, ToPublisher, ToSubscriber, decode_frame, send_message},
     publication::Publication,
 };
 
@@ -39,29 +40,26 @@ pub struct Publisher {
     data_directory: PathBuf,
     runtime: Handle,
     state: Mutex<State>,
-    /// Keeps the stored signatures in the order of the editions.
-    publishing: sync::Mutex<()>,
+    /// Held while an offered edition is installed.
+    installation: sync::Mutex<()>,
     /// Parts are encoded in turn, so delivery takes at most one core from signing.
     encoding: Semaphore,
 }
 
 struct State {
     publication: Option<Arc<Publication>>,
-    /// The gateway and its last offer, if any, for each link that this gateway has dialed.
-    offers: BTreeMap<LinkId, (PublicKey, Option<Offer>)>,
+    /// Whether this gateway takes its editions from the log, and so ignores offers.
+    has_committed_edition: bool,
     peers: BTreeMap<LinkId, Peer>,
     enrollments: HashMap<PublicKey, Signed<Enrollment>>,
 }
 
 struct Peer {
     link: Link,
-    /// `None` until the peer reports it, which release 0.1 never does. Such a peer is sent nothing.
+    /// `None` until the peer reports it.
     loaded_serial: Option<u64>,
     digest: Option<EditionDigest>,
-    /// It has confirmed the published signatures since they were last offered.
-    has_signatures: bool,
-    /// The published signature at its last fetch of a serial that it lacked, if its release sends no `Stored`.
-    fetched_signature: Option<PartSignature>,
+    files: Option<GatewayFiles>,
     /// Started by the first fetch, and notified of each.
     transfers: Option<(Arc<Notify>, AbortOnDropHandle<()>)>,
 }
@@ -79,7 +77,7 @@ impl Peer {
 }
 
 impl Publisher {
-    /// Offers the loaded edition if `data_directory` holds its signatures.
+    /// Offers the loaded edition if `data_directory` holds its signatures, as before the first commit.
     pub fn open(installer: Installer, data_directory: &Path) -> Arc<Self> {
         let publication = load_publication(&installer, data_directory).unwrap_or_else(|error| {
             let error = format!("{error:#}");
@@ -95,78 +93,58 @@ impl Publisher {
             runtime: Handle::current(),
             state: Mutex::new(State {
                 publication: publication.map(Arc::new),
-                offers: BTreeMap::new(),
+                has_committed_edition: false,
                 peers: BTreeMap::new(),
                 enrollments: HashMap::new(),
             }),
-            publishing: sync::Mutex::default(),
+            installation: sync::Mutex::default(),
             encoding: Semaphore::new(1),
         })
     }
 
-    /// Verifies, stores, loads and offers the [`SignedManifest`] in `json`, and returns its serial.
-    /// It runs to its end even if the caller is cancelled. `authorization` runs after the slow
-    /// verification, and its error prevents the rest. An error that lacks [`InstallationFailure`]
-    /// means that nothing was stored.
-    pub async fn publish_edition(
-        self: &Arc<Self>,
-        json: Bytes,
-        authorization: impl Future<Output = Result<()>> + Send + 'static,
-    ) -> Result<u64> {
-        self.spawn_installation(json, EditionSource::Operator, authorization)
-            .await
+    /// Offers the committed `manifest` if it has `signatures`, which the caller has verified. Blocks.
+    pub fn set_committed_edition(&self, manifest: &Arc<Manifest>, signatures: Option<Signatures>) {
+        self.lock_state().has_committed_edition = true;
+        // The store holds them now. A file that remains only causes a warning at the next start.
+        let _ = fs::remove_file(self.data_directory.join(SIGNATURES_FILE_NAME));
+        if let Some(signatures) = signatures {
+            self.offer_publication(Publication::new(manifest.clone(), signatures));
+        }
     }
 
-    pub(crate) async fn spawn_installation(
-        self: &Arc<Self>,
-        json: Bytes,
-        source: EditionSource,
-        authorization: impl Future<Output = Result<()>> + Send + 'static,
-    ) -> Result<u64> {
-        let publisher = self.clone();
-        (self
-            .runtime
-            .spawn(async move { publisher.install_edition(json, source, authorization).await }))
-        .await
-        .context(InstallationFailure)?
+    pub(crate) fn has_committed_edition(&self) -> bool {
+        self.lock_state().has_committed_edition
     }
 
-    async fn install_edition(
-        &self,
-        json: Bytes,
-        source: EditionSource,
-        authorization: impl Future<Output = Result<()>>,
-    ) -> Result<u64> {
-        let _publishing = self.publishing.lock().await;
-        let keys_path = self.installer.registry_keys_path.clone();
+    /// Verifies, stores, loads and offers the [`SignedManifest`] in `json`, and returns its signature.
+    pub(crate) async fn install_offered_edition(
+        self: &Arc<Self>,
+        json: Vec<u8>,
+        registry_keys: RegistryKeys,
+    ) -> Result<PartSignature> {
+        let _installation = self.installation.lock().await;
         let (manifest, signatures) = spawn_blocking(move || {
-            let registry_keys = RegistryKeys::load(&keys_path)?;
             anyhow::Ok(parse_json::<SignedManifest>(&json)?.verify(&registry_keys, None)?)
         })
         .await??;
-        authorization.await?;
-        let manifest = Arc::new(manifest);
-        self.installer
-            .install_manifest(manifest.clone(), source)
-            .await?;
-        let directory = self.data_directory.clone();
-        let publication = spawn_blocking(move || {
-            signatures.save(&directory).context(InstallationFailure)?;
-            anyhow::Ok(Arc::new(Publication::new(manifest, signatures)))
+        let (manifest, publisher) = (Arc::new(manifest), self.clone());
+        self.installer.install_manifest(manifest.clone()).await?;
+        spawn_blocking(move || {
+            signatures.save(&publisher.data_directory)?;
+            let signature = signatures.document;
+            publisher.offer_publication(Publication::new(manifest, signatures));
+            Ok(signature)
         })
-        .await
-        .context(InstallationFailure)??;
+        .await?
+    }
 
-        let mut state = self.lock_state();
+    fn offer_publication(&self, publication: Publication) {
+        let (publication, mut state) = (Arc::new(publication), self.lock_state());
         let previous = state.publication.replace(publication.clone());
-        for peer in state.peers.values_mut() {
-            peer.has_signatures = false;
-            peer.send_offer(&publication);
-        }
+        (state.peers.values()).for_each(|peer| peer.send_offer(&publication));
         // Freeing a manifest takes milliseconds, and the gateway's driver needs the lock.
         drop(state);
-        spawn_blocking(|| drop(previous));
-        Ok(publication.get_serial())
+        drop(previous);
     }
 
     pub fn get_published_serial(&self) -> Option<u64> {
@@ -176,6 +154,12 @@ impl Publisher {
             .map(Publication::get_serial)
     }
 
+    /// Returns the signatures of the published edition, if that has `serial`.
+    pub fn get_signatures(&self, serial: u64) -> Option<Signatures> {
+        let publication = self.lock_state().publication.clone()?;
+        (publication.get_serial() == serial).then(|| publication.signatures.clone())
+    }
+
     /// Returns the signature of the published edition, if that has `serial`.
     pub(crate) fn get_published_signature(&self, serial: u64) -> Option<PartSignature> {
         (self.lock_state().publication.as_deref())
@@ -183,75 +167,34 @@ impl Publisher {
             .map(Publication::get_signature)
     }
 
-    /// Returns the nodes that have loaded a later edition than `serial`, or have stored that one
-    /// with the published signatures.
-    pub fn list_confirmed_peers(&self, serial: u64) -> HashSet<PublicKey> {
-        let state = self.lock_state();
-        let signature = state.publication.as_deref().map(Publication::get_signature);
-        // Release 0.2.0 confirms no signatures, but it offers those that it has stored. Without a
-        // link for its offers, a fetch that has raised its serial shows them.
-        let has_signatures = |peer: &Peer| {
-            let mut offers = (state.offers.values())
-                .filter(|(key, _)| key.0 == peer.link.get_peer_key())
-                .peekable();
-            let held = match offers.peek() {
-                Some(_) => offers
-                    .rev()
-                    .find_map(|(_, offer)| Some(offer.as_ref()?.signature)),
-                None => peer.fetched_signature,
-            };
-            peer.has_signatures || (held.is_some() && held == signature)
-        };
-        (state.peers.values())
-            .filter(|peer| {
-                peer.loaded_serial > Some(serial)
-                    || (peer.loaded_serial == Some(serial) && has_signatures(peer))
-            })
-            .map(|peer| PublicKey(peer.link.get_peer_key()))
-            .collect()
-    }
-
-    /// Returns the gateways and coordinators that have another edition under the serial of `manifest`,
-    /// which this gateway has loaded. It may block to hash that.
-    pub fn list_conflicting_nodes(&self, manifest: &Manifest) -> HashSet<PublicKey> {
+    /// Returns the nodes that have another edition under the serial of `manifest`, which this gateway
+    /// has loaded. It may block to hash that. Signers count only if the registry has signed their extracts.
+    pub fn list_conflicting_nodes(&self, manifest: &Arc<Manifest>) -> HashSet<PublicKey> {
         let own_digest = self.installer.compute_digest(manifest);
         let state = self.lock_state();
-        let reported = Vec::from_iter(
+        let mut reports = Vec::from_iter(
             (state.peers.values())
                 .filter_map(|peer| Some((PublicKey(peer.link.get_peer_key()), peer.digest?))),
         );
-        let offers = state.offers.clone();
+        let publication = state.publication.clone();
         drop(state);
-        // A gateway of release 0.2.0 reports no digest.
-        let offered = offers.into_values().filter_map(|(key, offer)| {
-            let offer = offer?;
-            let header = parse_json(&offer.header_json).ok()?;
-            Some((key, EditionDigest::new(&header, offer.signature.content)))
+        let publication = publication.filter(|offered| offered.get_serial() == own_digest.serial);
+        reports.retain(|(key, digest)| {
+            let is_other_extract = || match manifest.get_peer(key) {
+                Some(peer) if peer.role == Role::Signer => (publication.as_ref())
+                    .is_some_and(|offered| offered.get_extract_digest(peer.index) != *digest),
+                _ => true,
+            };
+            digest.serial == own_digest.serial && *digest != own_digest && is_other_extract()
         });
-        (offered.chain(reported))
-            .filter(|(_, digest)| digest.serial == own_digest.serial && *digest != own_digest)
-            .map(|(key, _)| key)
+        reports.into_iter().map(|(key, _)| key).collect()
+    }
+
+    /// Returns each node with a link to this gateway, and its files if it has reported them.
+    pub fn list_reported_files(&self) -> HashMap<PublicKey, Option<GatewayFiles>> {
+        (self.lock_state().peers.values())
+            .map(|peer| (PublicKey(peer.link.get_peer_key()), peer.files.clone()))
             .collect()
-    }
-
-    /// `offer` is `None` when `link` starts.
-    pub(crate) fn record_offer(&self, link: &Link, offer: Option<Offer>) {
-        let entry = (PublicKey(link.get_peer_key()), offer);
-        (self.lock_state().offers).insert(link.get_id(), entry);
-    }
-
-    pub(crate) fn record_fetch(&self, link_id: LinkId) {
-        let state = &mut *self.lock_state();
-        if let Some(peer) = state.peers.get_mut(&link_id)
-            && let Some(publication) = &state.publication
-            && peer.loaded_serial < Some(publication.get_serial())
-        {
-            peer.fetched_signature = Some(publication.get_signature());
-        }
-    }
-
-    pub(crate) fn remove_offer(&self, link_id: LinkId) {
-        self.lock_state().offers.remove(&link_id);
     }
 
     /// Returns the serial that each node with a link to this gateway reported last.
@@ -269,7 +212,7 @@ impl Publisher {
     /// Returns the published part of the node with `key`, as the JSON of a [`SignedManifest`].
     pub async fn encode_part(&self, key: PublicKey) -> Option<Bytes> {
         // A gateway reports an edition as loaded just before it is ready to encode it.
-        drop(self.publishing.lock().await);
+        drop(self.installation.lock().await);
         let _permit = self.encoding.acquire().await;
         let publication = self.lock_state().publication.clone()?;
         spawn_blocking(move || publication.encode_part(&key))
@@ -285,8 +228,7 @@ impl Publisher {
                     link: link.clone(),
                     loaded_serial: None,
                     digest: None,
-                    has_signatures: false,
-                    fetched_signature: None,
+                    files: None,
                     transfers: None,
                 };
                 self.lock_state().peers.insert(link.get_id(), peer);
@@ -318,13 +260,15 @@ impl Publisher {
                     peer.send_offer(publication);
                 }
             }
-            ToPublisher::Stored(signature) => {
-                peer.has_signatures =
-                    state.publication.as_deref().map(Publication::get_signature) == Some(signature);
+            ToPublisher::Files(files) => {
+                let manifest = self.installer.get_manifest();
+                let sender = manifest.get_peer(&PublicKey(peer.link.get_peer_key()));
+                if sender.is_some_and(|sender| sender.role == Role::Gateway) {
+                    peer.files = Some(files);
+                }
             }
             ToPublisher::Digest(digest) => peer.digest = Some(digest),
-            // Only the survey before a restore needs it.
-            ToPublisher::Unsaved { .. } => {}
+            ToPublisher::Stored(_) | ToPublisher::Unsaved { .. } => {}
             ToPublisher::Enrollment(enrollment) => {
                 let key = PublicKey(peer.link.get_peer_key());
                 if enrollment.body.operator_key == key
@@ -352,9 +296,6 @@ impl Publisher {
     async fn serve_fetches(self: Arc<Self>, link: Link, fetches: Arc<Notify>) {
         loop {
             fetches.notified().await;
-            if link.get_version() < LinkVersion::V3 {
-                self.record_fetch(link.get_id());
-            }
             let json = self.encode_part(PublicKey(link.get_peer_key())).await;
             send_chunks(&link, json.unwrap_or_default()).await;
             tokio::time::sleep(MIN_TRANSFER_INTERVAL).await;

@@ -1,9 +1,8 @@
 //! One queue of reloads for a node's driver, whether an operator or a gateway causes them.
 
 use std::{
-    fmt,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, Weak},
 };
 
 use anyhow::{Result, anyhow};
@@ -15,25 +14,8 @@ use frostproof_provision::{
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
-type Delivery = (Arc<Manifest>, EditionSource, oneshot::Sender<Result<()>>);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum EditionSource {
-    /// A publication at this gateway, or the node's files.
-    Operator,
-    /// A gateway that has already loaded the edition.
-    Gateway,
-}
-
-/// The context of an error that is no refusal: the node's files may hold the edition.
-#[derive(Debug)]
-pub struct InstallationFailure;
-
-impl fmt::Display for InstallationFailure {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("the installation of the edition failed, but it may still take effect")
-    }
-}
+type CachedDigest = (Weak<Manifest>, EditionDigest);
+type Delivery = (Arc<Manifest>, oneshot::Sender<Result<()>>);
 
 /// The driver finishes one reload before it waits for the next.
 pub struct Reloads {
@@ -50,12 +32,11 @@ pub struct Installer {
     /// The last serial that reached the node's files, while the loaded edition is in none of them.
     restart_serial: watch::Sender<Option<u64>>,
     deliveries: mpsc::Sender<Delivery>,
-    digest_cache: Arc<Mutex<Option<EditionDigest>>>,
+    digest_cache: Arc<Mutex<Option<CachedDigest>>>,
 }
 
 pub struct Reload {
     pub update: ManifestUpdate,
-    pub source: EditionSource,
     manifest: watch::Sender<Arc<Manifest>>,
     result_sender: Option<oneshot::Sender<Result<()>>>,
 }
@@ -93,9 +74,9 @@ impl Reloads {
             delivery = self.deliveries.recv() => delivery,
         };
         let mut reload = self.start_reload();
-        if let Some((manifest, source, result_sender)) = delivery {
+        if let Some((manifest, result_sender)) = delivery {
             reload.update.delivered = Some(manifest);
-            (reload.source, reload.result_sender) = (source, Some(result_sender));
+            reload.result_sender = Some(result_sender);
         }
         reload
     }
@@ -116,7 +97,6 @@ impl Reloads {
                 delivered: None,
             },
             manifest: self.installer.manifest.clone(),
-            source: EditionSource::Operator,
             result_sender: None,
         }
     }
@@ -134,7 +114,7 @@ impl Reload {
             tracing::error!(error, "reload refused; keeping the previous manifest");
         }
         if let Some(sender) = self.result_sender {
-            // The call that published the edition may have ended.
+            // The subscriber may have stopped.
             let _ = sender.send(result);
         }
     }
@@ -149,12 +129,13 @@ impl Installer {
         self.manifest.borrow().get_document().serial
     }
 
-    /// Blocks while it hashes `manifest`, once for each serial: this node loads only one edition under it.
-    pub(crate) fn compute_digest(&self, manifest: &Manifest) -> EditionDigest {
-        let document = manifest.get_document();
+    /// Blocks while it hashes `manifest`, once for each loaded one.
+    pub(crate) fn compute_digest(&self, manifest: &Arc<Manifest>) -> EditionDigest {
         let mut cache = self.digest_cache.lock().expect("hashing does not panic");
-        cache.take_if(|digest| digest.serial != document.serial);
-        *cache.get_or_insert_with(|| EditionDigest::new(document, ContentDigest::compute(document)))
+        let (hashed, document) = (Arc::downgrade(manifest), manifest.get_document());
+        cache.take_if(|(cached, _)| !cached.ptr_eq(&hashed));
+        let hash_document = || EditionDigest::new(document, ContentDigest::compute(document));
+        cache.get_or_insert_with(|| (hashed, hash_document())).1
     }
 
     /// Returns the serial of the last loaded edition that survives a restart.
@@ -173,14 +154,10 @@ impl Installer {
     }
 
     /// Returns once the driver has stored and loaded `manifest`, whose signature is verified.
-    pub(crate) async fn install_manifest(
-        &self,
-        manifest: Arc<Manifest>,
-        source: EditionSource,
-    ) -> Result<()> {
-        let create_error = || anyhow!("the node is stopping").context(InstallationFailure);
+    pub(crate) async fn install_manifest(&self, manifest: Arc<Manifest>) -> Result<()> {
+        let create_error = || anyhow!("the node is stopping");
         let (sender, result) = oneshot::channel();
-        (self.deliveries.send((manifest, source, sender)).await).map_err(|_| create_error())?;
+        (self.deliveries.send((manifest, sender)).await).map_err(|_| create_error())?;
         result.await.map_err(|_| create_error())?
     }
 }

@@ -13,7 +13,7 @@ use anyhow::{Context, Result};
 use frostproof_protocol::{Manifest, ManifestDocument, PublicKey, json::parse_json};
 use frostproof_provision::{
     EnrollmentFile,
-    publication::{ContentDigest, EditionDigest, PartSignature, RegistryKeys, SignedManifest},
+    publication::{ContentDigest, EditionDigest, RegistryKeys, SignedManifest},
 };
 use frostproof_transport::{Link, LinkEvent, LinkId, LinkVersion};
 use tokio::{
@@ -23,8 +23,8 @@ use tokio::{
 };
 
 use crate::{
-    EditionSource, Installer, Publisher,
-    message::{Offer, ToPublisher, ToSubscriber, decode_frame, send_message},
+    Installer, Publisher,
+    message::{GatewayFiles, Offer, ToPublisher, ToSubscriber, decode_frame, send_message},
 };
 
 /// An offer fails for a cause that an operator corrects, or that another gateway does not share.
@@ -56,8 +56,10 @@ struct State {
     /// The last offer of each link, and the time from which it is tried.
     offers: BTreeMap<LinkId, (Offer, Instant)>,
     transfer: Option<Transfer>,
-    /// Of the last edition that was hashed. A signer has none.
+    /// Of the last edition that was hashed.
     digest: Option<EditionDigest>,
+    /// Only a gateway reports them.
+    files: Option<GatewayFiles>,
 }
 
 struct Transfer {
@@ -100,21 +102,16 @@ impl Subscriber {
             offer_received: Notify::new(),
         });
         tokio::spawn(subscriber.clone().process_offers());
-        if subscriber.has_whole_manifest() {
-            manifests.mark_changed();
-        }
+        manifests.mark_changed();
         let reporter = subscriber.clone();
         tokio::spawn(async move {
             while let Ok(()) = tokio::select! {
                 result = manifests.changed() => result,
                 result = restart_serials.changed() => result,
             } {
-                let mut digest = None;
-                if reporter.has_whole_manifest() {
-                    let installer = reporter.installer.clone();
-                    let hashing = move || installer.compute_digest(&installer.get_manifest());
-                    digest = spawn_blocking(hashing).await.ok();
-                }
+                let installer = reporter.installer.clone();
+                let hashing = move || installer.compute_digest(&installer.get_manifest());
+                let digest = spawn_blocking(hashing).await.ok();
                 let mut state = reporter.lock_state();
                 state.digest = digest;
                 (state.links.values()).for_each(|link| reporter.report_serial(link, digest));
@@ -132,19 +129,14 @@ impl Subscriber {
                     .get_coordinator(&PublicKey(link.get_peer_key()))
                     .is_none()
                 {
-                    if let Recipient::Gateway(publisher) = &self.recipient {
-                        publisher.record_offer(link, None);
-                    }
                     let mut state = self.lock_state();
                     state.links.insert(link.get_id(), link.clone());
                     self.report_serial(link, state.digest);
+                    send_files(link, &state.files);
                     self.send_enrollment(link.clone());
                 }
             }
             LinkEvent::Disconnected(link_id) => {
-                if let Recipient::Gateway(publisher) = &self.recipient {
-                    publisher.remove_offer(*link_id);
-                }
                 let mut state = self.lock_state();
                 state.links.remove(link_id);
                 state.offers.remove(link_id);
@@ -162,8 +154,12 @@ impl Subscriber {
         Some(event)
     }
 
-    fn has_whole_manifest(&self) -> bool {
-        !matches!(self.recipient, Recipient::Signer { .. })
+    /// Tells the other gateways, if `files` have changed.
+    pub fn report_files(&self, files: GatewayFiles) {
+        let mut state = self.lock_state();
+        if state.files.replace(files) != state.files {
+            (state.links.values()).for_each(|link| send_files(link, &state.files));
+        }
     }
 
     /// No serial precedes its digest, or a gateway would count another edition as its own meanwhile.
@@ -171,15 +167,11 @@ impl Subscriber {
     fn report_serial(&self, link: &Link, digest: Option<EditionDigest>) {
         let serial = self.installer.get_saved_serial();
         let running_serial = self.installer.get_serial();
-        if self.has_whole_manifest() {
-            let Some(digest) = digest.filter(|digest| digest.serial == running_serial) else {
-                return;
-            };
-            if link.get_version() >= LinkVersion::V3 {
-                send_message(link, &ToPublisher::Digest(digest));
-            }
-        }
-        if running_serial > serial && link.get_version() >= LinkVersion::V3 {
+        let Some(digest) = digest.filter(|digest| digest.serial == running_serial) else {
+            return;
+        };
+        send_message(link, &ToPublisher::Digest(digest));
+        if running_serial > serial {
             send_message(
                 link,
                 &ToPublisher::Unsaved {
@@ -194,7 +186,7 @@ impl Subscriber {
         let path = match &self.recipient {
             Recipient::Signer {
                 enrollment_path, ..
-            } if link.get_version() >= LinkVersion::V3 => enrollment_path.clone(),
+            } => enrollment_path.clone(),
             _ => return,
         };
         spawn_blocking(move || match EnrollmentFile::load(&path) {
@@ -208,10 +200,7 @@ impl Subscriber {
         let mut state = self.lock_state();
         match message {
             ToSubscriber::Offer(offer) => {
-                if let Some(link) = state.links.get(&link_id) {
-                    if let Recipient::Gateway(publisher) = &self.recipient {
-                        publisher.record_offer(link, Some(offer.clone()));
-                    }
+                if state.links.contains_key(&link_id) {
                     state.offers.insert(link_id, (offer, Instant::now()));
                     self.offer_received.notify_one();
                 }
@@ -283,6 +272,7 @@ impl Subscriber {
         let current = self.installer.get_manifest();
         let loaded_serial = current.get_document().serial;
         let (signer_key, held_signature) = match &self.recipient {
+            Recipient::Gateway(publisher) if publisher.has_committed_edition() => return Ok(()),
             Recipient::Gateway(publisher) => {
                 (None, publisher.get_published_signature(header.serial))
             }
@@ -294,7 +284,7 @@ impl Subscriber {
             return Ok(());
         }
         if held_signature == Some(offer.signature) {
-            confirm_signature(link, held_signature);
+            send_message(link, &ToPublisher::Stored(offer.signature));
             return Ok(());
         }
         let (keys_path, signature) = (self.installer.registry_keys_path.clone(), offer.signature);
@@ -308,9 +298,10 @@ impl Subscriber {
                 return Ok(());
             }
             let json = self.fetch_part(link, offer).await?;
-            let publication =
-                publisher.spawn_installation(json.into(), EditionSource::Gateway, async { Ok(()) });
-            confirm_signature(link, publisher.get_published_signature(publication.await?));
+            let signature = publisher
+                .install_offered_edition(json, registry_keys)
+                .await?;
+            send_message(link, &ToPublisher::Stored(signature));
             return Ok(());
         }
         let reuse = move || reuse_content(header, &current, signature.content);
@@ -326,9 +317,7 @@ impl Subscriber {
                 spawn_blocking(verify).await??.0
             }
         };
-        self.installer
-            .install_manifest(Arc::new(manifest), EditionSource::Gateway)
-            .await
+        self.installer.install_manifest(Arc::new(manifest)).await
     }
 
     async fn fetch_part(&self, link: &Link, offer: &Offer) -> Result<Vec<u8>> {
@@ -357,11 +346,12 @@ impl Subscriber {
     }
 }
 
-fn confirm_signature(link: &Link, stored_signature: Option<PartSignature>) {
-    if let Some(signature) = stored_signature
-        && link.get_version() >= LinkVersion::V3
+fn send_files(link: &Link, files: &Option<GatewayFiles>) {
+    if let Some(files) = files
+        .clone()
+        .filter(|_| link.get_version() >= LinkVersion::V4)
     {
-        send_message(link, &ToPublisher::Stored(signature));
+        send_message(link, &ToPublisher::Files(files));
     }
 }
 

@@ -20,7 +20,7 @@ use tokio::{
 
 use crate::{
     Publisher, Reloads, Subscriber,
-    message::{ToPublisher, ToSubscriber, decode_frame, encode_frame, send_message},
+    message::{ToPublisher, ToSubscriber, decode_frame, send_message},
     publication::Publication,
     publisher::send_chunks,
 };
@@ -56,8 +56,6 @@ struct Signer {
 
 struct Gateway {
     link: Link,
-    /// The other end of `link`.
-    subscriber_link: Link,
     events: mpsc::Receiver<LinkEvent>,
     _tasks: (ListenerGuard, TaskGuard),
 }
@@ -131,7 +129,7 @@ impl Gateway {
         let Some(LinkEvent::Connected(subscriber_link)) = signer_events.recv().await else {
             panic!("the dialer did not connect");
         };
-        subscriber.filter_event(LinkEvent::Connected(subscriber_link.clone()));
+        subscriber.filter_event(LinkEvent::Connected(subscriber_link));
         let subscriber = subscriber.clone();
         tokio::spawn(async move {
             while let Some(event) = signer_events.recv().await {
@@ -143,7 +141,6 @@ impl Gateway {
         };
         let mut gateway = Gateway {
             link,
-            subscriber_link,
             events,
             _tasks: (listener, dialer),
         };
@@ -162,7 +159,7 @@ impl Gateway {
         assert_eq!(self.receive_message().await, expected);
     }
 
-    /// Skips the `Digest` before a gateway's `Loaded`.
+    /// Skips the `Digest` before `Loaded`.
     async fn receive_message(&mut self) -> ToPublisher {
         loop {
             match timeout(TIMEOUT, self.events.recv()).await {
@@ -331,105 +328,4 @@ async fn gateway_replaces_its_signatures_only_with_those_of_a_later_registry_key
         Signatures::load(directory.path()).unwrap(),
         Some(new_signatures)
     );
-}
-
-/// Returns the publisher of a gateway whose peer reports the published serial 1, and like release 0.2.0
-/// sends no `Stored`. The gateway also pins `old_key`.
-async fn connect_unconfirmed_peer(
-    edition: &Deployment,
-    old_key: &SigningKey,
-) -> (Arc<Publisher>, Arc<Subscriber>, Gateway) {
-    let (node_key, manifest) = (&edition.gateway_keys[0], Arc::new(edition.to_manifest()));
-    let directory = tempfile::tempdir().unwrap();
-    let key_file = directory.path().join("node.key");
-    let registry_keys = [old_key, &edition.registry_key];
-    let lines = registry_keys.map(|key| format!("{}\n", get_public_key(key)));
-    fs::write(RegistryKeys::get_path(&key_file), lines.concat()).unwrap();
-    // As after a restart, this process has not replaced the old signatures itself.
-    (Signatures::sign(&manifest, &edition.registry_key).save(directory.path())).unwrap();
-    let reloads = Reloads::new(
-        ReloadSignal::install(),
-        &key_file,
-        watch::Sender::new(manifest),
-    );
-    let publisher = Publisher::open(reloads.get_installer(), directory.path());
-    let subscriber = Subscriber::start_for_gateway(publisher.clone());
-    let peer = Gateway::connect_subscriber(&subscriber, node_key).await;
-    let link = &peer.subscriber_link;
-    publisher.filter_event(LinkEvent::Connected(link.clone()));
-    publisher.filter_event(LinkEvent::Frame(
-        link.get_id(),
-        encode_frame(&ToPublisher::Loaded { serial: 1 }),
-    ));
-    (publisher, subscriber, peer)
-}
-
-/// The peer has the edition from a third gateway, so it fetches nothing, and no link brings its offer.
-#[tokio::test]
-#[should_panic(expected = "known issue: a gateway of 0.2.0 that cannot be dialed is not counted")]
-async fn known_issue_publication_misses_a_gateway_of_release_0_2_that_got_the_edition_elsewhere() {
-    let (edition, old_key) = (generate_edition(1, 1), SigningKey::from_bytes(&[2; 32]));
-    let (publisher, subscriber, peer) = connect_unconfirmed_peer(&edition, &old_key).await;
-    subscriber.filter_event(LinkEvent::Disconnected(peer.subscriber_link.get_id()));
-    assert_eq!(
-        Vec::from_iter(publisher.list_loaded_serials().into_values()),
-        [1]
-    );
-    assert!(
-        !publisher.list_confirmed_peers(1).is_empty(),
-        "known issue: a gateway of 0.2.0 that cannot be dialed is not counted"
-    );
-}
-
-#[tokio::test]
-async fn offer_without_a_digest_shows_another_edition_of_the_loaded_serial() {
-    let (edition, old_key) = (generate_edition(1, 1), SigningKey::from_bytes(&[2; 32]));
-    let (publisher, _subscriber, peer) = connect_unconfirmed_peer(&edition, &old_key).await;
-    let recipient = get_public_key(&edition.gateway_keys[0]);
-    for (group_count, serial, expected_count) in [(1, 1, 0), (2, 1, 1), (2, 2, 0)] {
-        let offered = sign_edition(&generate_edition(group_count, serial), &old_key);
-        publisher.record_offer(&peer.subscriber_link, offered.create_offer(&recipient, 1));
-        let conflicting_keys = publisher.list_conflicting_nodes(&edition.to_manifest());
-        assert_eq!(conflicting_keys.len(), expected_count);
-    }
-}
-
-/// A gateway of 0.2.0 sends no `Stored`. It offers the signatures that it holds on the opposite link.
-#[tokio::test]
-async fn gateway_that_confirms_nothing_counts_only_if_it_offers_or_has_fetched_the_published_signatures()
- {
-    let (edition, old_key) = (generate_edition(1, 1), SigningKey::from_bytes(&[2; 32]));
-    let recipient = get_public_key(&edition.gateway_keys[0]);
-    let registry_keys = [&old_key, &edition.registry_key];
-    let (publisher, subscriber, peer) = connect_unconfirmed_peer(&edition, &old_key).await;
-    let link = &peer.subscriber_link;
-    let receive_frame = |message| LinkEvent::Frame(link.get_id(), message);
-    assert!(publisher.list_confirmed_peers(1).is_empty());
-
-    for (key, expected_count) in registry_keys.into_iter().zip([0, 1]) {
-        let offer = sign_edition(&edition, key).create_offer(&recipient, 1);
-        subscriber.filter_event(receive_frame(encode_frame(&ToSubscriber::Offer(
-            offer.unwrap(),
-        ))));
-        assert_eq!(publisher.list_confirmed_peers(1).len(), expected_count);
-    }
-    subscriber.filter_event(LinkEvent::Disconnected(link.get_id()));
-    assert!(publisher.list_confirmed_peers(1).is_empty());
-
-    // Without that link its fetch counts, but a link without an offer of the published signatures takes precedence.
-    let report_serial = |serial| {
-        publisher.filter_event(receive_frame(encode_frame(&ToPublisher::Loaded { serial })))
-    };
-    // A peer that already has the serial reports it whether or not it stores what it fetches.
-    for (serial_before_fetch, expected_count) in [(1, 0), (0, 1)] {
-        report_serial(serial_before_fetch);
-        publisher.record_fetch(link.get_id());
-        report_serial(1);
-        assert_eq!(publisher.list_confirmed_peers(1).len(), expected_count);
-    }
-    subscriber.filter_event(LinkEvent::Connected(link.clone()));
-    assert!(publisher.list_confirmed_peers(1).is_empty());
-    let offer = sign_edition(&edition, &old_key).create_offer(&recipient, 1);
-    publisher.record_offer(link, offer);
-    assert!(publisher.list_confirmed_peers(1).is_empty());
 }

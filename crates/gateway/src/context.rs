@@ -11,7 +11,7 @@ use frostproof_protocol::{
     Group, Hash, Manifest, PublicKey, RequestId,
     wire::{GatewayToCoordinator, GatewayToSigner, encode_message},
 };
-use frostproof_store::{Command, Outcome, RequestResult, StoreReader};
+use frostproof_store::{Command, Outcome, RefusalCode, RequestResult, StoreReader};
 
 use crate::{Document, Metrics, omissions::Omissions};
 
@@ -57,17 +57,41 @@ pub(crate) struct Context {
     pub(crate) banned_coordinators: HashSet<PublicKey>,
 }
 
+/// Whether a later edition can undo the cause of `result`.
+pub(crate) fn depends_on_edition(result: &RequestResult) -> bool {
+    matches!(
+        result,
+        RequestResult::Refused {
+            code: RefusalCode::GroupRetired | RefusalCode::AuthorizationRevoked,
+            ..
+        }
+    )
+}
+
 impl Context {
     pub(crate) fn propose(&mut self, command: Command) {
         self.outputs.push_back(Output::Propose(Box::new(command)));
     }
 
     pub(crate) fn propose_result(&mut self, request_id: RequestId, result: RequestResult) {
+        let depends_on_edition = depends_on_edition(&result);
         let outcome = Outcome {
             finished_at_unix_ms: self.now.unix_ms,
             result,
         };
-        self.propose(self.reader.create_finish_command(request_id, outcome));
+        let command = self.reader.create_finish_command(request_id, outcome);
+        self.propose(match depends_on_edition {
+            true => Command::InEdition {
+                digest: self.manifest.get_digest(),
+                command: Box::new(command),
+            },
+            false => command,
+        });
+    }
+
+    /// False while a later edition is being loaded, and until an upgrade has committed the first.
+    pub(crate) fn is_edition_committed(&self) -> bool {
+        self.reader.is_committed_edition(&self.manifest)
     }
 
     pub(crate) fn send_to_coordinator(&mut self, key: PublicKey, message: GatewayToCoordinator) {

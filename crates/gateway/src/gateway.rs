@@ -113,10 +113,10 @@ impl Gateway {
         self.timekeeper.start_term(now.monotonic);
     }
 
+    /// The driver calls this after each commit of an edition, even one that equals the loaded manifest.
     pub fn handle_manifest(&mut self, manifest: Arc<Manifest>) {
         self.context.manifest = manifest;
         self.announcements.rebuild_index(&self.context);
-        self.dispatcher.check_authorizations(&mut self.context);
         self.dispatcher.handle_manifest(&mut self.context);
     }
 
@@ -471,7 +471,6 @@ impl Gateway {
     ) -> Option<usize> {
         let min_timeout = self.dispatcher.take_leader_timeout();
         self.update_reachability_with_timeout(now, min_timeout);
-        (self.dispatcher).refuse_withdrawn_requests(&mut self.context, &reports);
         self.is_isolated = self.dispatcher.is_isolated(now.monotonic, min_timeout);
         let (dispatcher, manifest) = (&self.dispatcher, &self.context.manifest);
         let isolation = self.is_isolated.then_some(Stall {

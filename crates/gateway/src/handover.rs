@@ -14,7 +14,7 @@ pub const REACHABILITY_INTERVAL: Duration = Duration::from_millis(25);
 const CONFIRMATION_TIME: Duration = REACHABILITY_INTERVAL.saturating_mul(3);
 /// A stall that earlier handovers did not end causes them ever more rarely, down to this interval.
 const MAX_CONFIRMATION_TIME: Duration = Duration::from_secs(10);
-/// Each publication puts some follower ahead, until the leader has loaded the edition too.
+/// A follower may load a committed edition before the leader does.
 const EDITION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A pong counts for two intervals.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
@@ -105,11 +105,6 @@ impl Reachability {
         !self.coordinators.is_empty() && self.manifest_serial >= manifest_serial
     }
 
-    /// The report of a follower that has published none has serial 0.
-    pub(crate) fn excludes_later_edition(&self, manifest_serial: u64) -> bool {
-        (1..=manifest_serial).contains(&self.manifest_serial)
-    }
-
     fn has_signer(&self, index: usize) -> bool {
         (self.signer_bits.get(index / 8)).is_some_and(|byte| byte >> (index % 8) & 1 == 1)
     }
@@ -186,7 +181,7 @@ impl Handover {
         &self.own
     }
 
-    /// A leader with an earlier edition lacks groups, signers and revocations.
+    /// A leader that cannot verify the committed edition lacks groups, signers and revocations.
     fn select_later_edition(
         &mut self,
         context: &Context,

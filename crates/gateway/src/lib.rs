@@ -10,6 +10,7 @@ mod context;
 mod dispatch;
 mod document;
 mod driver;
+mod editions;
 mod gateway;
 mod handover;
 mod hooks;
@@ -30,6 +31,7 @@ pub use driver::{
     BackupSummary, declare_lost, initialize, initialize_with_token, recover_admin_token,
     restore_backup, restore_source, run, skip_witnesses, write_backup,
 };
+pub use editions::{Edition, check_successor};
 pub use frostproof_node::{Hooks, NoHooks};
 pub use gateway::Gateway;
 pub use handover::{REACHABILITY_INTERVAL, Reachability};

@@ -32,11 +32,13 @@ pub use key_files::{
 };
 pub use loader::{
     LOADED_EDITION_FILE_NAME, MAX_MANIFEST_BYTES, ManifestUpdate, SignerFiles, is_edition_in_files,
-    load_manifest, load_node_manifest, load_signer_manifest, read_loaded_serial, read_manifest,
-    read_node_manifest, save_manifest,
+    load_manifest, load_node_manifest, load_signer_manifest, read_delivered_manifest,
+    read_loaded_serial, read_manifest, read_node_manifest, save_manifest,
 };
 pub use parallel::map_in_parallel;
 pub use signer_token::{create_signer_token, verify_signer_token};
 pub use unsaved_edition::{has_unsaved_edition, mark_unsaved_edition};
 pub use update::{check_extract_update, check_manifest_update};
-pub use validation::{check_address, validate_group, validate_manifest, validate_signer};
+pub use validation::{
+    check_address, validate_group, validate_manifest, validate_manifest_update, validate_signer,
+};

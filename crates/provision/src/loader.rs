@@ -50,14 +50,20 @@ pub fn read_manifest(path: &Path) -> Result<Manifest> {
 /// with `data_directory`, and that edition's path.
 pub fn read_node_manifest(path: &Path, data_directory: &Path) -> Result<(Manifest, PathBuf)> {
     let installed = read_manifest(path)?;
-    let delivered_path = data_directory.join(DELIVERED_MANIFEST_FILE_NAME);
-    if delivered_path.try_exists().with_path(&delivered_path)? {
-        let delivered = read_manifest(&delivered_path)?;
-        if delivered.get_document().serial > installed.get_document().serial {
-            return Ok((delivered, delivered_path));
+    Ok(match read_delivered_manifest(data_directory)? {
+        Some(delivered) if delivered.get_document().serial > installed.get_document().serial => {
+            (delivered, data_directory.join(DELIVERED_MANIFEST_FILE_NAME))
         }
-    }
-    Ok((installed, path.to_owned()))
+        _ => (installed, path.to_owned()),
+    })
+}
+
+/// Returns the edition that was last delivered to the node with `data_directory`, if any.
+pub fn read_delivered_manifest(data_directory: &Path) -> Result<Option<Manifest>> {
+    let path = data_directory.join(DELIVERED_MANIFEST_FILE_NAME);
+    (path.try_exists().with_path(&path)?)
+        .then(|| read_manifest(&path))
+        .transpose()
 }
 
 /// Returns whether [`read_node_manifest`] yields `edition` or a later one.

@@ -35,6 +35,11 @@ pub struct RegistryKeys {
 }
 
 impl RegistryKeys {
+    /// `path` only names the keys in errors.
+    pub fn new(path: PathBuf, keys: Vec<PublicKey>) -> Self {
+        Self { path, keys }
+    }
+
     /// Returns the path of the pinned keys of the node whose own key is in `key_file`.
     pub fn get_path(key_file: &Path) -> PathBuf {
         key_file.with_file_name(REGISTRY_KEYS_FILE_NAME)
@@ -52,8 +57,11 @@ impl RegistryKeys {
                     .with_subject(format_args!("{}, line {number}", path.display()))
             })
             .collect::<Result<_>>()?;
-        let path = path.to_owned();
-        Ok(Self { path, keys })
+        Ok(Self::new(path.to_owned(), keys))
+    }
+
+    pub fn into_keys(self) -> Vec<PublicKey> {
+        self.keys
     }
 
     pub fn contains(&self, key: &PublicKey) -> bool {
@@ -143,6 +151,18 @@ impl EditionDigest {
 pub struct PartSignature {
     pub content: ContentDigest,
     signature: Signature,
+}
+
+impl PartSignature {
+    /// Whether `key` has made this signature of the whole manifest with the header of `document`.
+    pub fn is_signed_by(&self, document: &ManifestDocument, key: &PublicKey) -> bool {
+        verify_signature(
+            key,
+            &encode_part(document, None, self.content),
+            &self.signature,
+        )
+        .is_ok()
+    }
 }
 
 fn encode_part(
@@ -249,16 +269,28 @@ impl Signatures {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EditionHeaderFile {
+    version: u32,
+    header: Signed<EditionHeader>,
+}
+
 /// Reads [`EDITION_HEADER_FILE_NAME`] in `directory`, unless it does not exist. Verifies nothing.
 pub fn load_edition_header(directory: &Path) -> Result<Option<Signed<EditionHeader>>> {
-    read_optional_json(
+    let file: Option<EditionHeaderFile> = read_optional_json(
         &directory.join(EDITION_HEADER_FILE_NAME),
         MAX_MANIFEST_BYTES,
-    )
+    )?;
+    Ok(file.map(|file| file.header))
 }
 
 pub fn save_edition_header(directory: &Path, header: &Signed<EditionHeader>) -> Result<()> {
-    replace_json(&directory.join(EDITION_HEADER_FILE_NAME), header)
+    let file = EditionHeaderFile {
+        version: FILE_VERSION,
+        header: header.clone(),
+    };
+    replace_json(&directory.join(EDITION_HEADER_FILE_NAME), &file)
 }
 
 /// A manifest or an extract in transit. `D` is a document, or a reference to one.

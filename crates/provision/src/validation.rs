@@ -3,7 +3,9 @@
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use frostproof_protocol::{Group, Manifest, PublicKey, SignerEntry};
 
-use crate::{Result, error::ResultExt, map_in_parallel, polynomial::check_polynomial};
+use crate::{
+    Result, check_manifest_update, error::ResultExt, map_in_parallel, polynomial::check_polynomial,
+};
 
 const MAX_ORGANIZATION_BYTES: usize = 256;
 const MIN_GROUPS_PER_THREAD: usize = 256;
@@ -12,6 +14,14 @@ const MIN_SIGNERS_PER_THREAD: usize = 2500;
 /// Checks every key, address and group, and the signature of each enrollment that is present.
 pub fn validate_manifest(manifest: &Manifest) -> Result<()> {
     validate_entries(manifest, |_| false)
+}
+
+/// Applies [`check_manifest_update`], and validates what the valid manifest `current` lacks.
+pub fn validate_manifest_update(current: &Manifest, next: &Manifest) -> Result<()> {
+    check_manifest_update(current, next)?;
+    validate_entries(next, |group| {
+        current.get_group_by_hash(&group.descriptor_hash).is_some()
+    })
 }
 
 /// Skips the curve arithmetic for groups whose descriptor passed it before.

@@ -17,6 +17,8 @@ use crate::{
     keys::{Key, Table, encode_value, get_prefix_range},
 };
 
+/// The first command version with editions in the log.
+pub const EDITION_COMMAND_VERSION: u32 = 4;
 /// A chunk of typical records is no large command, so it delays no request.
 const CHUNK_BYTES: usize = LARGE_COMMAND_BYTES / 2;
 

@@ -37,7 +37,10 @@ pub use cluster_view::{
     ClusterView, CoordinatorView, GroupAvailability, Outage, OutageKind, SlowSignerView,
 };
 pub use command::{COMMAND_VERSION, Command, Response};
-pub use editions::{EditionCommands, EditionHead, PublicationId, RecordChange, StoredEdition};
+pub use editions::{
+    EDITION_COMMAND_VERSION, EditionCommands, EditionHead, PublicationId, RecordChange,
+    StoredEdition,
+};
 pub use enrollments::GroupEnrollment;
 pub use group_binding::GroupBinding;
 pub use listing::{Page, RequestFilter, RequestState};

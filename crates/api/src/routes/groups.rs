@@ -153,6 +153,7 @@ pub(super) async fn list_groups(
 ) -> Result<Response, Problem> {
     jobs.build_list_response(caller.token.token_hash, move || {
         let (manifest, reader) = (state.get_manifest(), &state.reader);
+        state.check_edition(&manifest)?;
         let mut ids = BTreeSet::from_iter(reader.list_bound_groups());
         ids.extend(manifest.get_groups().keys().cloned());
         let entries = ids.iter().map(|id| (&**id, id));
@@ -181,6 +182,7 @@ pub(super) async fn get_group(
     Path(group): Path<String>,
 ) -> Result<Json<GroupView>, Problem> {
     let group = caller.get_accessible_group(&state, &group).await?;
+    state.check_edition(&state.get_manifest())?;
     Ok(Json(GroupView::new(&state, &group)))
 }
 

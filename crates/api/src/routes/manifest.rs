@@ -2,9 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::{Json, body::Body, extract::State, response::Response};
-use frostproof_distribution::{InstallationFailure, Publisher};
-use frostproof_protocol::{Enrollment, Name, PublicKey, Signed};
+use axum::{Json, body::Body, extract::State, http::HeaderMap, response::Response};
+use frostproof_distribution::Publisher;
+use frostproof_protocol::{Enrollment, PublicKey, Role, Signature, Signed};
 use frostproof_provision::PublicShares;
 use serde::Serialize;
 use tokio::time::Instant;
@@ -12,9 +12,9 @@ use utoipa::ToSchema;
 
 use super::page::Page;
 use crate::{
-    authentication::{Admin, Authenticator},
+    authentication::Admin,
     body::BodyReader,
-    command_log::CommandLog,
+    edition_service::PublicationError,
     extract::{PageQuery, Query, WaitQuery},
     jobs::Jobs,
     limits::LOG_TIMEOUT,
@@ -25,7 +25,9 @@ use crate::{
 
 /// Room for about 20,000 groups of 15.
 const MAX_PUBLICATION_BYTES: usize = 96 << 20;
-const REPLICATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Outside the body, in which release 0.3.0 rejects an unknown field.
+const HEADER_SIGNATURE_FIELD: &str = "Edition-Header-Signature";
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct ManifestStatus {
@@ -36,10 +38,12 @@ pub(super) struct ManifestStatus {
     published_serial: Option<u64>,
     /// Every node that is not retired.
     nodes: Vec<NodeSerial>,
-    /// The gateways that have loaded another edition under the same serial. Any node may have either one.
+    /// The gateways that have loaded another edition under the same serial, from a file.
     conflicting_gateways: Vec<String>,
     /// The coordinators that report another edition under the same serial.
     conflicting_coordinators: Vec<String>,
+    /// The same for signers, if the edition is signed. One of release 0.3.0 reports only its serial.
+    conflicting_signers: Vec<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -47,7 +51,7 @@ struct NodeSerial {
     name: String,
     /// `gateway`, `coordinator` or `signer`.
     role: &'static str,
-    /// Null if the node has no link to this gateway, or runs release 0.1.
+    /// Null if the node has no link to this gateway.
     #[schema(required)]
     serial: Option<u64>,
 }
@@ -75,72 +79,39 @@ impl ManifestStatus {
                     serial: serials.get(&key).copied(),
                 })
             });
-        let mut conflicting_keys = publisher.list_conflicting_nodes(&manifest);
-        conflicting_keys.retain(|key| serials.get(key) <= Some(&document.serial));
-        let conflicting_gateways = (document.gateways.iter())
-            .filter(|node| conflicting_keys.contains(&node.key))
-            .map(|node| node.name.to_string());
-        let conflicting_coordinators = (document.coordinators.iter())
-            .filter(|node| !node.retired && conflicting_keys.contains(&node.key))
-            .map(|node| node.name.to_string());
+        let conflicting_keys = publisher.list_conflicting_nodes(&manifest);
+        let list_conflicting_names = |role| {
+            let peers = conflicting_keys
+                .iter()
+                .filter_map(|key| manifest.get_peer(key));
+            let mut peers = Vec::from_iter(peers.filter(|peer| peer.role == role && !peer.retired));
+            peers.sort_by_key(|peer| peer.index);
+            Vec::from_iter(peers.iter().map(|peer| peer.name.to_string()))
+        };
         Self {
             serial: document.serial,
             published_serial: publisher.get_published_serial(),
             nodes: nodes.collect(),
-            conflicting_gateways: conflicting_gateways.collect(),
-            conflicting_coordinators: conflicting_coordinators.collect(),
+            conflicting_gateways: list_conflicting_names(Role::Gateway),
+            conflicting_coordinators: list_conflicting_names(Role::Coordinator),
+            conflicting_signers: list_conflicting_names(Role::Signer),
         }
     }
-
-    /// A majority of the voters that stay suffices: added gateways start after the publication, and
-    /// removed ones may never receive the edition. Those in `stale_names` lack its signatures.
-    fn has_majority(&self, serial: u64, voter_names: &[&String], stale_names: &[Name]) -> bool {
-        let has_stored = |node: &&NodeSerial| {
-            node.serial >= Some(serial) && stale_names.iter().all(|name| **name != *node.name)
-        };
-        let gateways = Vec::from_iter(self.nodes.iter().filter(|node| node.role == "gateway"));
-        let mut voters = gateways.clone();
-        voters.retain(|node| voter_names.contains(&&node.name));
-        [gateways, voters]
-            .iter()
-            .any(|nodes| 2 * nodes.iter().copied().filter(has_stored).count() > nodes.len())
-    }
-
-    /// Counts the gateways whose serial `is_selected` accepts.
-    fn count_gateways(&self, is_selected: impl Fn(Option<u64>) -> bool) -> usize {
-        self.nodes
-            .iter()
-            .filter(|node| node.role == "gateway" && is_selected(node.serial))
-            .count()
-    }
-}
-
-/// Lists the other gateways that have `serial` in `status`, but have not confirmed its signatures.
-fn list_stale_gateways(
-    state: &LocalState,
-    publisher: &Publisher,
-    status: &ManifestStatus,
-    serial: u64,
-) -> Vec<Name> {
-    let mut confirmed_keys = publisher.list_confirmed_peers(serial);
-    confirmed_keys.insert(state.own_key);
-    let has_serial = |name: &Name| {
-        (status.nodes.iter()).any(|node| *node.name == **name && node.serial == Some(serial))
-    };
-    (state.get_manifest().get_document().gateways.iter())
-        .filter(|gateway| !confirmed_keys.contains(&gateway.key) && has_serial(&gateway.name))
-        .map(|gateway| gateway.name.clone())
-        .collect()
 }
 
 /// Publish a signed edition of the manifest
 ///
 /// `frostproof manifest publish` makes this call. Repeating it is safe.
 #[utoipa::path(
-    put, path = "/v1/manifest", tag = "manifest", params(WaitQuery),
+    put, path = "/v1/manifest", tag = "manifest",
+    params(
+        ("Edition-Header-Signature" = Option<String>, Header, nullable = false,
+            description = "The `header.signature` in the `edition-header.json` of `manifest sign`."),
+        WaitQuery,
+    ),
     request_body(content = Object, content_type = "application/json"),
     responses(
-        (status = 200, description = "A majority of the gateways has stored it", body = ManifestStatus),
+        (status = 200, description = "The edition is committed", body = ManifestStatus),
         (status = 403), (status = 413),
     ),
 )]
@@ -150,65 +121,65 @@ pub(super) async fn publish_manifest(
     State(publisher): State<Arc<Publisher>>,
     State(jobs): State<Arc<Jobs>>,
     State(bodies): State<Arc<BodyReader>>,
-    State(authenticator): State<Arc<Authenticator>>,
-    State(log): State<Arc<dyn CommandLog>>,
     Admin(caller): Admin,
     Query(query): Query<WaitQuery>,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<Json<ManifestStatus>, Problem> {
     let deadline = query.compute_deadline(caller.received_at)?;
+    let header_signature = parse_header_signature(&headers)?;
     let (json, body_permit) = bodies
         .read_body(&caller, body, MAX_PUBLICATION_BYTES)
         .await?;
-    let authorization = {
-        let token = caller.token.clone();
-        async move {
-            // The publisher holds the body until now, even if the call has ended.
-            drop(body_permit);
-            Ok(authenticator.confirm_token(&token).await?)
+    let publication =
+        (state.editions).publish_edition(json, header_signature, caller.token.token_hash);
+    // A task, so that a client's timeout does not restart a long publication.
+    let publication = tokio::spawn(async move {
+        let _body_permit = body_permit;
+        let serial = publication.await?;
+        tracing::info!(
+            serial,
+            admin_token_id = caller.token.id,
+            "published an edition"
+        );
+        Ok(serial)
+    });
+    let serial = match publication.await {
+        Ok(Ok(serial)) => serial,
+        Ok(Err(PublicationError::Refused(cause))) => {
+            return Err(Problem::new(ErrorCode::ManifestRefused, cause));
         }
+        Ok(Err(PublicationError::Unauthorized)) => return Err(Problem::from_revoked_token()),
+        Ok(Err(PublicationError::Unavailable(cause))) => {
+            return Err(Problem::from_unavailable(&cause));
+        }
+        Err(_) => return Err(Problem::from_unavailable("this gateway is stopping")),
     };
-    let publication = publisher.publish_edition(json, authorization);
-    let serial = publication.await.map_err(|error| {
-        error.downcast().unwrap_or_else(|error| {
-            let code = match error.is::<InstallationFailure>() {
-                true => ErrorCode::Unavailable,
-                false => ErrorCode::ManifestRefused,
-            };
-            Problem::new(code, format_args!("{error:#}"))
-        })
-    })?;
-    tracing::info!(
-        serial,
-        admin_token_id = caller.token.id,
-        "published an edition"
-    );
+
+    // A new request passes no read barrier, so a gateway that lags could accept it under the old edition.
     let deadline = deadline.max(Instant::now() + LOG_TIMEOUT);
-    loop {
-        let parts = (state.clone(), publisher.clone());
-        let status = jobs
-            .run_read(move || ManifestStatus::new(&parts.0, &parts.1))
-            .await;
-        let voter_names = log.get_status().voter_names;
-        let stale_names = list_stale_gateways(&state, &publisher, &status, serial);
-        let has_majority =
-            status.has_majority(serial, &Vec::from_iter(voter_names.values()), &stale_names);
-        // The caller's next call may reach any gateway, so it waits for all that are connected.
-        let lagging_count = status
-            .count_gateways(|loaded| loaded.is_some_and(|loaded| loaded < serial))
-            + stale_names.len();
-        let is_expired = Instant::now() >= deadline;
-        if has_majority && (lagging_count == 0 || is_expired) {
-            return Ok(Json(status));
-        } else if is_expired {
-            break;
-        }
-        tokio::time::sleep(REPLICATION_POLL_INTERVAL).await;
+    let has_lagging_gateway = || {
+        let serials = publisher.list_loaded_serials();
+        (state.get_manifest().get_document().gateways.iter()).any(|gateway| {
+            serials
+                .get(&gateway.key)
+                .is_some_and(|loaded| *loaded < serial)
+        })
+    };
+    while has_lagging_gateway() && Instant::now() < deadline {
+        tokio::time::sleep(LOAD_POLL_INTERVAL).await;
     }
-    let detail = format!(
-        "this gateway has loaded serial {serial} and offers it, but no majority of gateways has; each must run, pin the registry key, and hold no signatures of this serial by a key that it pins later; one of release 0.2.0 must also be reachable at its `address`"
-    );
-    Err(Problem::new(ErrorCode::Unavailable, detail))
+    let read_status = move || ManifestStatus::new(&state, &publisher);
+    Ok(Json(jobs.run_read(read_status).await))
+}
+
+fn parse_header_signature(headers: &HeaderMap) -> Result<Option<Signature>, Problem> {
+    (headers.get(HEADER_SIGNATURE_FIELD))
+        .map(|value| String::from_utf8_lossy(value.as_bytes()).parse())
+        .transpose()
+        .map_err(|cause| {
+            Problem::from_malformed(format_args!("the {HEADER_SIGNATURE_FIELD} header: {cause}"))
+        })
 }
 
 /// Get the serial that each node has loaded
@@ -276,31 +247,4 @@ pub(super) async fn list_uploads(
         .map(Json)
     })
     .await
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn publication_waits_for_voters_but_not_for_added_gateways() {
-        let names = ["a", "b", "c"].map(str::to_owned);
-        let nodes = names
-            .iter()
-            .zip([Some(2), None, None])
-            .map(|(name, serial)| NodeSerial {
-                name: name.clone(),
-                role: "gateway",
-                serial,
-            });
-        let status = ManifestStatus {
-            serial: 2,
-            published_serial: Some(2),
-            nodes: nodes.collect(),
-            conflicting_gateways: Vec::new(),
-            conflicting_coordinators: Vec::new(),
-        };
-        assert!(status.has_majority(2, &[&names[0]], &[]));
-        assert!(!status.has_majority(2, &names.each_ref(), &[]));
-    }
 }

@@ -149,7 +149,7 @@ pub(super) async fn get_status(
             .map(|gateway| gateway.name.to_string())
             .collect(),
         voters: log.voter_names.values().cloned().collect(),
-        ready: log.is_ready(),
+        ready: log.is_ready() && state.editions.get_load_failure().is_none(),
         boot_gate: log.gate.to_string(),
         term: log.term,
         version: env!("CARGO_PKG_VERSION"),
@@ -208,9 +208,10 @@ pub(super) async fn get_health() -> &'static str {
     responses((status = 200, description = "Ready", body = String), (status = 503)),
 )]
 pub(super) async fn get_readiness(
+    State(state): State<Arc<LocalState>>,
     State(log): State<Arc<dyn CommandLog>>,
 ) -> Result<&'static str, Problem> {
-    match describe_unreadiness(&log.get_status()) {
+    match describe_unreadiness(&log.get_status()).or_else(|| state.editions.get_load_failure()) {
         None => Ok("ready\n"),
         Some(cause) => Err(Problem::from_unavailable(format!(
             "this gateway is not ready: {cause}"

@@ -292,6 +292,25 @@ pub fn merge_fields(mut object: Value, mut fields: Value) -> Value {
 }
 
 /// `group-0` and `group-1` accept token clients; `group-2` accepts only the requester `client`.
+/// The tests replace `Cluster::manifest` themselves.
+struct FixedEditions;
+
+impl frostproof_api::EditionService for FixedEditions {
+    fn publish_edition(
+        &self,
+        _: Bytes,
+        _: Option<frostproof_protocol::Signature>,
+        _: frostproof_protocol::Hash,
+    ) -> BoxFuture<'static, Result<u64, frostproof_api::PublicationError>> {
+        let cause = "the modelled log takes no publication".to_owned();
+        Box::pin(async { Err(frostproof_api::PublicationError::Refused(cause)) })
+    }
+
+    fn get_load_failure(&self) -> Option<String> {
+        None
+    }
+}
+
 pub struct Cluster {
     pub fixture: Fixture,
     pub manifest: watch::Sender<Arc<Manifest>>,
@@ -304,7 +323,6 @@ pub struct Gateway {
     pub server: ApiServer,
     pub client: Client,
     pub replica: Arc<ModelReplica>,
-    pub data_dir: std::path::PathBuf,
 }
 
 impl Cluster {
@@ -394,13 +412,12 @@ impl Cluster {
         let mut registry = Registry::default();
         let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let data_dir = directory.path();
-        let registry_key = get_public_key(&derive_node_key("registry"));
-        std::fs::write(data_dir.join("registry.pub"), registry_key.to_string()).unwrap();
         let signal = frostproof_node::ReloadSignal::install();
-        let mut reloads = Reloads::new(signal, &data_dir.join("node.key"), self.manifest.clone());
+        let reloads = Reloads::new(signal, &data_dir.join("node.key"), self.manifest.clone());
         let context = ApiContext {
             publisher: Publisher::open(reloads.get_installer(), data_dir),
             replica: replica.clone(),
+            editions: Arc::new(FixedEditions),
             reader: self.log.lock().unwrap().stores[gateway_index]
                 .0
                 .get_reader(),
@@ -412,20 +429,14 @@ impl Cluster {
             data_dir: data_dir.into(),
             extra_routes: Default::default(),
         };
-        let data_dir = data_dir.to_owned();
         tokio::spawn(async move {
             let _directory = directory;
-            loop {
-                let reload = reloads.wait_for_reload().await;
-                let manifest = reload.update.delivered.clone().unwrap();
-                reload.finish(Ok(manifest));
-            }
+            std::future::pending::<()>().await
         });
         let server = serve(config, context).await?;
         let http = create_client_builder().build().unwrap();
         let url = format!("http://{}", server.get_local_address());
         Ok(Gateway {
-            data_dir,
             server,
             client: Client {
                 http,

@@ -1,9 +1,7 @@
-use std::{sync::atomic::Ordering, time::Duration};
+use std::time::Duration;
 
-use frostproof_evidence::fixture::derive_node_key;
 use frostproof_node::get_unix_ms;
-use frostproof_protocol::{Hash, Manifest};
-use frostproof_provision::publication::{Signatures, SignedManifest};
+use frostproof_protocol::Hash;
 use frostproof_store::Command;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -182,52 +180,15 @@ async fn requests_of_a_revoked_token_are_listed_by_its_id() {
     assert_eq!(Vec::from_iter(keys), ["second", "first"]);
 }
 
-fn sign_next_edition(cluster: &Cluster) -> String {
-    let mut manifest = cluster.manifest.borrow().get_document().clone();
-    manifest.serial += 1;
-    let registry_key = derive_node_key("registry");
-    let signatures = Signatures::sign(&Manifest::new(manifest.clone()).unwrap(), &registry_key);
-    json!(SignedManifest {
-        manifest,
-        signatures
-    })
-    .to_string()
-}
-
 #[tokio::test]
-async fn edition_whose_signatures_cannot_be_saved_gets_no_final_answer() {
+async fn publication_does_not_start_after_the_revocation_of_its_token() {
     let (cluster, _leader, follower) = Cluster::start(Default::default()).await;
-    // No file can replace a directory.
-    std::fs::create_dir(follower.data_dir.join("manifest-signatures.json")).unwrap();
-    let publish_edition = |body: String| {
-        Reply::fetch((follower.client.build_call(Method::PUT, "/v1/manifest")).body(body))
-    };
-    let reply = publish_edition(sign_next_edition(&cluster)).await;
-    let detail = reply.expect_problem(503, "unavailable");
-    assert!(detail.contains("manifest-signatures.json"), "{detail}");
-    (publish_edition("{}".to_owned()).await).expect_problem(400, "manifest_refused");
-}
-
-#[tokio::test]
-async fn edition_is_not_installed_after_the_revocation_of_its_token() {
-    let (cluster, _leader, follower) = Cluster::start(Default::default()).await;
-    let get_serial = || cluster.manifest.borrow().get_document().serial;
-    let (serial, body) = (get_serial(), sign_next_edition(&cluster));
-    let publish_edition = |client: &Client| {
-        Reply::fetch(
-            client
-                .build_call(Method::PUT, "/v1/manifest")
-                .body(body.clone()),
-        )
-    };
+    let publish_edition =
+        |client: &Client| Reply::fetch(client.build_call(Method::PUT, "/v1/manifest"));
     let (client, issued) = issue_token(&follower.client, json!({"admin": true})).await;
-    client.get("/v1/tokens").await.expect_status(200);
+    (publish_edition(&client).await).expect_problem(400, "manifest_refused");
     cluster.commit_command(create_revocation(&issued));
-    let reply = publish_edition(&client).await;
-    assert_eq!(get_serial(), serial);
-    reply.expect_problem(401, "unauthenticated");
-    publish_edition(&follower.client).await;
-    assert_eq!(get_serial(), serial + 1);
+    (publish_edition(&client).await).expect_problem(401, "unauthenticated");
 }
 
 #[tokio::test]
@@ -257,23 +218,6 @@ async fn revoked_token_reads_no_status_on_a_lagging_gateway_that_has_a_leader() 
         .get("/v1/status")
         .await
         .expect_problem(503, "unavailable");
-}
-
-/// The token check needs a leader, even if the edition has the address that would end the outage.
-#[tokio::test]
-#[should_panic(expected = "known issue: no edition is published without a leader")]
-async fn known_issue_publication_needs_a_leader() {
-    let (cluster, _leader, follower) = Cluster::start(Default::default()).await;
-    let get_serial = || cluster.manifest.borrow().get_document().serial;
-    let (serial, body) = (get_serial(), sign_next_edition(&cluster));
-    (follower.replica.is_partitioned).store(true, Ordering::Relaxed);
-    let call = follower.client.build_call(Method::PUT, "/v1/manifest");
-    let reply = Reply::fetch(call.body(body)).await;
-    if get_serial() == serial {
-        let detail = reply.expect_problem(503, "unavailable");
-        assert!(detail.contains("no leader is known"), "{detail}");
-        panic!("known issue: no edition is published without a leader");
-    }
 }
 
 /// The follower has applied no tick, and its clock says that the token is valid, as after a suspension.

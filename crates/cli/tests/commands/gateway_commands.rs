@@ -90,7 +90,7 @@ fn gateway_with_an_unlisted_key_exits_and_names_the_manual_step() {
     ));
     shell.assert_failure(
         &format!("frostproof gateway --config {}", node.config.display()),
-        "or install it by hand",
+        "or install an edition that lists that key",
     );
 }
 
@@ -198,10 +198,10 @@ fn restore_refuses_a_directory_that_has_lost_its_log() {
         supervisor.kill_node(&node.name).unwrap();
     }
     shell.run(&format!(
-        "rm -r {data_dir}; {restore} backup; mv {data_dir} old"
+        "rm -r {data_dir}; {restore} backup; mv {data_dir} original; {restore} backup; mv {data_dir} old"
     ));
-    // Without its journal, the state is that of the backup, and the log is of the restored cluster.
-    shell.run("cp -r old earlier; rm earlier/state/generation-*/index/*.jnl");
+    // The state and the log are of two restores.
+    shell.run("cp -r original earlier; rm -r earlier/log; cp -r old/log earlier/log");
     shell.assert_failure(&format!("{restore} earlier"), "different incarnations");
     shell.run(&format!("rm -r {data_dir}; cp -r old damaged; for segment in damaged/log/log/*; do truncate -s 10 $segment; done"));
     shell.assert_failure(

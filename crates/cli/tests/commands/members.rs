@@ -368,13 +368,11 @@ fn restore_refuses_a_manifest_that_the_running_nodes_have_replaced() {
 fn restore_refuses_a_manifest_that_the_source_directory_has_replaced() {
     let mut shell = start_deployment();
     shell.run(LOSE_GATEWAYS_AFTER_THEFT_SCRIPT);
-    // Without a leader, an edition reaches no log.
+    // Before the log held editions, a gateway loaded them without a leader.
     shell.run(
         r#"stop coordinator-0 alpha beta gamma
-sed -E 's/("serial": *)3,/\14,/' registry/edition-3/manifest.json > gateway-1/manifest.json
-start gateway gateway-1
-until grep '"serial": 4' gateway-1/data/loaded-edition.json; do sleep 0.1; done
-stop gateway-1; cp registry/edition-3/manifest.json gateway-0"#,
+sed -i 's/"serial": 3/"serial": 4/' gateway-1/data/loaded-edition.json
+cp registry/edition-3/manifest.json gateway-0"#,
     );
     shell.assert_failure(
         &format!("{RESTORE_COMMAND} gateway-1/data"),
@@ -395,21 +393,6 @@ until grep 'coordinator-0 holds a checkpoint of serial 3' gateway-0/log; do slee
     ));
 }
 
-#[test]
-fn edition_that_swaps_the_addresses_of_all_gateways_is_corrected_by_the_next() {
-    start_deployment().run(
-        r#"swap_addresses() {
-  sed -i -E 's/ address = ("[^"]*"), replication_address = ("[^"]*")/ address = \2, replication_address = \1/' registry/registry.toml
-}
-swap_addresses; publish 3
-until [ "$(grep -l 'serial=3' alpha/log beta/log gamma/log coordinator-0/log gateway-?/log | wc -l)" = 7 ]; do sleep 0.1; done
-# Longer than a dialer takes to try a new address.
-sleep 3
-echo text > file; frostproof sign --group left-pad file
-swap_addresses; publish 4; wait_for_serial 4"#,
-    );
-}
-
 const BUILD_AND_SIGN_SCRIPT: &str = "sed -i 's/^serial = .*/serial = 3/' registry/registry.toml
 frostproof manifest build registry/registry.toml --previous registry/edition-2/manifest.json --output-directory next
 frostproof manifest sign next --key-file offline/registry.key";
@@ -417,13 +400,24 @@ frostproof manifest sign next --key-file offline/registry.key";
 const PUBLISH_COMMAND: &str =
     "frostproof manifest publish --url ${FROSTPROOF_URL%%,*} --timeout-seconds 25";
 
-/// Publishes an edition that gives the gateways at `indexes` other names and keys.
-fn replace_gateways(indexes: &str) {
+#[test]
+fn edition_that_swaps_the_addresses_of_all_gateways_is_refused() {
+    let mut shell = start_deployment();
+    shell.run(&format!(
+        r#"sed -i -E 's/ address = ("[^"]*"), replication_address = ("[^"]*")/ address = \2, replication_address = \1/' registry/registry.toml
+{BUILD_AND_SIGN_SCRIPT}"#
+    ));
+    shell.assert_failure(&format!("{PUBLISH_COMMAND} next"), "does not answer");
+    shell.run("wait_for_serial 2; echo text > file; frostproof sign --group left-pad file");
+}
+
+/// Publishes an edition without the gateways at `indexes`.
+fn remove_gateways(indexes: &str) {
     let mut shell = start_deployment();
     shell.run(&format!(
         r#"for index in {indexes}; do
   old_key=$(sed -n "s/.*\"gateway-$index\", key = \"\([0-9a-f]*\)\".*/\1/p" registry/registry.toml)
-  sed -i -e "s/$old_key/$(generate successor-$index)/" -e "s/gateway-$index/successor-$index/" registry/registry.toml
+  sed -i "/name = \"gateway-$index\"/d" registry/registry.toml
   printf '[[requesters]]\nname = "%s"\nkey = "%s"\nretired = true\nformer_gateway = "replaced"\n' gateway-$index $old_key >> registry/registry.toml
 done
 {BUILD_AND_SIGN_SCRIPT}
@@ -432,13 +426,13 @@ done
 }
 
 #[test]
-fn edition_is_published_through_the_gateway_that_it_replaces() {
-    replace_gateways("0");
+fn edition_is_published_through_the_gateway_that_it_removes() {
+    remove_gateways("0");
 }
 
 #[test]
 fn edition_is_published_through_the_only_gateway_that_stays() {
-    replace_gateways("1 2");
+    remove_gateways("1 2");
 }
 
 #[test]
@@ -503,57 +497,45 @@ grep -c 8388608 fourth/manifest.json",
 }
 
 #[test]
-fn every_gateway_reports_a_conflict_with_an_edition_installed_as_a_file() {
-    let mut shell = start_deployment();
-    let output = shell.run(
+fn file_on_one_gateway_neither_runs_nor_blocks_the_publication_of_its_serial() {
+    start_deployment().run(
         r#"sed 's/^serial = .*/serial = 3/; s/, "gateway-2"\]/]/' registry/registry.toml > registry/other.toml
 frostproof manifest build registry/other.toml --previous registry/edition-2/manifest.json --output-directory other
 cp other/manifest.json gateway-0/manifest.json
 kill -HUP "$(cat gateway-0/pid)"
-until grep 'reloaded.*serial=3' gateway-0/log; do sleep 0.1; done
-FROSTPROOF_URL=$(echo $FROSTPROOF_URL | cut -d, -f2) publish 3 || true
+until grep 'manifest file reloaded.*serial=3' gateway-0/log; do sleep 0.1; done
+FROSTPROOF_URL=$(echo $FROSTPROOF_URL | cut -d, -f2) publish 3
 if cmp other/manifest.json registry/edition-3/manifest.json; then false; fi
-for node in gateway-1 gateway-2; do
-  until grep 'reloaded.*serial=3' $node/log; do sleep 0.1; done
-done
 for url in $(echo $FROSTPROOF_URL | tr , ' '); do
-  until (frostproof manifest status --url $url 2>&1 || true) | grep 'All 7 nodes have loaded serial 3\|names two editions'; do
-    sleep 0.1
-  done
-done"#,
+  until frostproof manifest status --url $url | grep 'All 7 nodes have loaded serial 3'; do sleep 0.1; done
+done
+cmp gateway-0/data/delivered-manifest.json gateway-1/data/delivered-manifest.json"#,
     );
-    assert!(!output.contains("All 7 nodes have loaded"), "{output}");
 }
 
 #[test]
-fn edition_withdraws_no_service_of_a_group_whose_successor_is_left_out() {
-    let mut shell = start_deployment();
-    let build = "frostproof manifest build plan.toml --online --previous registry/edition-2/manifest.json --output-directory edition";
-    for (edit, expected) in [
-        (r#"s/^id = "left-pad"$/&\nretired = true/"#, "retires it"),
-        (
-            r#"s/name = "\(alpha\|beta\)",/& retired = true,/"#,
-            "retires too many of its members",
-        ),
-        (
-            r#"s/^id = "left-pad"$/&\nformats = ["raw"]/"#,
-            "removes its format dsse",
-        ),
-        (
-            r#"s/^id = "left-pad"$/&\nrequesters = ["gateway-0"]/"#,
-            "removes its requester gateway-1",
-        ),
-    ] {
-        shell.run(&format!(
-            r#"sed -e 's/^serial = .*/serial = 3/' -e '{edit}' registry/registry.toml > plan.toml
-printf '[[groups]]\nid = "successor"\nmembers = ["alpha", "beta", "gamma"]\n' >> plan.toml"#
-        ));
-        shell.assert_failure(
-            build,
-            &format!("group left-pad: the plan {expected}, but the edition would lack a possible successor (successor)"),
-        );
-        shell.run("test ! -e edition");
-    }
-    let output = shell.run(&format!("{build} --no-successors"));
-    assert!(output.contains("Left out group successor"), "{output}");
+fn edition_that_is_installed_by_hand_is_committed_once_the_running_gateways_have_it() {
+    start_deployment().run(&format!(
+        r#"{BUILD_AND_SIGN_SCRIPT}
+kill -KILL "$(cat gateway-2/pid)"; wait "$(cat gateway-2/pid)" || true
+for node in gateway-0 gateway-1; do cp next/manifest.json $node; kill -HUP "$(cat $node/pid)"; done
+until frostproof status --json | grep '"manifest_serial": *3'; do sleep 0.1; done
+start gateway gateway-2
+until grep 'does not run the committed serial 3: the registry has not signed it' gateway-2/log; do sleep 0.1; done
+frostproof manifest publish next; wait_for_serial 3"#
+    ));
+}
+
+#[test]
+fn backup_holds_the_edition_and_its_signatures() {
+    start_deployment().run(&format!(
+        r#"publish 3; frostproof gateway backup --config gateway-0/config.toml --output backup
+for node in gateway-? coordinator-0; do kill -KILL "$(cat $node/pid)"; wait "$(cat $node/pid)" || true; done
+rm -r gateway-?/data coordinator-0/data
+cmp gateway-0/manifest.json registry/edition-1/manifest.json
+FROSTPROOF_TOKEN=$({RESTORE_COMMAND} backup)
+for node in gateway-?; do start gateway $node; done
+start coordinator coordinator-0; wait_for_serial 3
+echo text > file; frostproof sign --group left-pad file"#
+    ));
 }

@@ -48,7 +48,7 @@ impl Dispatcher {
     }
 
     /// Called after a change of the manifest.
-    pub(crate) fn check_authorizations(&mut self, context: &mut Context) {
+    pub(super) fn check_authorizations(&mut self, context: &mut Context) {
         let requesters = context.manifest.get_document().requesters.iter();
         let retired_keys = BTreeSet::from_iter(
             requesters

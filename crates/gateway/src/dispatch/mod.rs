@@ -95,8 +95,6 @@ pub(crate) struct Dispatcher {
     refusals: Refusals,
     /// Requests of a replaced key for which the group or its members do not accept this gateway's.
     unauthorized_ids: BTreeSet<RequestId>,
-    /// Requests whose group does not list their requester or format, by `received_at`.
-    withdrawn_requests: BTreeSet<(Duration, RequestId)>,
     checks: VecDeque<SignatureCheck>,
 }
 
@@ -118,7 +116,6 @@ impl Dispatcher {
             deadlines: Deadlines::default(),
             refusals: Refusals::default(),
             unauthorized_ids: BTreeSet::new(),
-            withdrawn_requests: BTreeSet::new(),
             checks: VecDeque::new(),
         }
     }
@@ -153,7 +150,7 @@ impl Dispatcher {
         self.probe_on_arrival(context, id);
         self.refuse_if_unsignable(context, id);
         self.check_authorization(context, id);
-        self.check_withdrawal(context, id);
+        self.refuse_if_withdrawn(context, id);
     }
 
     /// Called when an outcome of the request is committed, whoever proposed it.
@@ -204,7 +201,6 @@ impl Dispatcher {
     /// Proposes refusals, and dispatches at most one batch, so that the driver can send it at once.
     pub(crate) fn dispatch_requests(&mut self, context: &mut Context) {
         if !std::mem::replace(&mut self.is_leading, true) {
-            self.check_authorizations(context);
             self.handle_manifest(context);
         }
         self.refusals.propose_refusals(context);
@@ -385,7 +381,6 @@ impl Dispatcher {
         self.hedges.remove(pending.group_index, &request_id);
         self.timers.cancel(Timer::Request(request_id));
         self.unauthorized_ids.remove(&request_id);
-        (self.withdrawn_requests).remove(&(pending.received_at, request_id));
         self.deadlines
             .remove_request(pending.key.sequence, request_id);
         while let Some(record) =

@@ -1,13 +1,13 @@
 //! Refuses requests, for the causes that the gateway verifies itself (S3).
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use frostproof_flow::{FairQueue, ROUND_COST};
 use frostproof_protocol::{Group, MemberIndex, Name, PolicyReason, RequestId};
 use frostproof_store::{RefusalCode, RequestResult};
 
 use super::{Dispatcher, GroupIndex, MAX_BATCH_SIZE};
-use crate::context::Context;
+use crate::context::{Context, depends_on_edition};
 
 #[derive(Default)]
 pub(super) struct Refusals {
@@ -16,12 +16,15 @@ pub(super) struct Refusals {
     queue: FairQueue<GroupIndex, RequestId>,
     /// One batch at most, so that thousands of refusals do not delay the other groups' commits.
     proposed_ids: HashSet<RequestId>,
+    /// The sequence of each request whose refusal commits only under the loaded edition.
+    conditional_sequences: BTreeMap<RequestId, u64>,
 }
 
 impl Refusals {
     pub(super) fn remove_refusal(&mut self, id: &RequestId) {
         self.results.remove(id);
         self.proposed_ids.remove(id);
+        self.conditional_sequences.remove(id);
         if self.results.is_empty() && !self.queue.is_empty() {
             self.queue = FairQueue::default();
         }
@@ -43,10 +46,17 @@ impl Refusals {
 impl Dispatcher {
     pub(crate) fn handle_manifest(&mut self, context: &mut Context) {
         self.groups.handle_manifest(&context.manifest);
+        for (id, sequence) in std::mem::take(&mut self.refusals.conditional_sequences) {
+            self.refusals.remove_refusal(&id);
+            if let Some(request) = context.reader.get_pending_request(&id) {
+                self.add_request(context, sequence, request);
+            }
+        }
+        self.check_authorizations(context);
         for index in self.groups.list_indexes() {
             self.refuse_if_group_unsignable(context, index);
         }
-        self.find_withdrawn_requests(context);
+        self.refuse_withdrawn_requests(context);
     }
 
     pub(crate) fn handle_exclusion(&mut self, context: &mut Context, group: &Name) {
@@ -87,6 +97,13 @@ impl Dispatcher {
         id: RequestId,
         result: RequestResult,
     ) {
+        if depends_on_edition(&result) {
+            // The load of the committed edition decides again.
+            if !context.is_edition_committed() {
+                return;
+            }
+            (self.refusals.conditional_sequences).insert(id, self.requests[&id].key.sequence);
+        }
         self.refusals.results.insert(id, result);
         self.refusals
             .queue
@@ -101,7 +118,7 @@ pub(super) fn find_refusal(
     group: &Group,
     declines: &[(MemberIndex, PolicyReason)],
 ) -> Option<RequestResult> {
-    if group.retired {
+    if group.retired && context.is_edition_committed() {
         return Some(RequestResult::Refused {
             code: RefusalCode::GroupRetired,
             detail: format!("group {} is retired", group.get_id()),

@@ -1,57 +1,35 @@
 //! Refuses pending requests whose requester or format an edition has removed from their group.
-//!
-//! Another gateway may instead have accepted them under a later edition that adds it. So they are
-//! refused only while every gateway reports that it has no later edition than the leader.
 
 use std::collections::BTreeSet;
 
 use frostproof_protocol::{FormerGateway, RequestId};
 use frostproof_store::{RefusalCode, RequestResult};
 
-use super::{Dispatcher, FULL_TIMEOUT};
-use crate::{Reachability, context::Context};
+use super::Dispatcher;
+use crate::context::Context;
 
 impl Dispatcher {
     /// Called after a change of the manifest.
-    pub(super) fn find_withdrawn_requests(&mut self, context: &Context) {
+    pub(super) fn refuse_withdrawn_requests(&mut self, context: &mut Context) {
         let requests = (self.requests.iter())
             .filter(|(id, _)| self.describe_unlisted_term(context, **id).is_some());
-        self.withdrawn_requests =
-            BTreeSet::from_iter(requests.map(|(id, pending)| (pending.received_at, *id)));
-    }
-
-    pub(super) fn check_withdrawal(&mut self, context: &Context, id: RequestId) {
-        if self.describe_unlisted_term(context, id).is_some() {
-            (self.withdrawn_requests).insert((self.requests[&id].received_at, id));
+        for key in BTreeSet::from_iter(requests.map(|(_, pending)| pending.key)) {
+            self.refuse_if_withdrawn(context, key.id);
         }
     }
 
-    pub(crate) fn refuse_withdrawn_requests(
-        &mut self,
-        context: &mut Context,
-        reports: &[(usize, Reachability)],
-    ) {
-        let document = context.manifest.get_document();
-        let serial = document.serial;
-        if reports.len() + 1 < document.gateways.len()
-            || !(reports.iter()).all(|(_, report)| report.excludes_later_edition(serial))
+    pub(super) fn refuse_if_withdrawn(&mut self, context: &mut Context, id: RequestId) {
+        if self.is_leading
+            && let Some(term) = self.describe_unlisted_term(context, id)
         {
-            return;
-        }
-        // The delay ensures that each report is newer than the request.
-        while let Some(&(received_at, id)) = self.withdrawn_requests.first()
-            && received_at + FULL_TIMEOUT <= context.now.monotonic
-        {
-            self.withdrawn_requests.pop_first();
-            if let Some(term) = self.describe_unlisted_term(context, id) {
-                let result = RequestResult::Refused {
-                    code: RefusalCode::AuthorizationRevoked,
-                    detail: format!(
-                        "serial {serial} of the manifest does not list {term} for the group"
-                    ),
-                };
-                self.refuse_request(context, id, result);
-            }
+            let serial = context.manifest.get_document().serial;
+            let result = RequestResult::Refused {
+                code: RefusalCode::AuthorizationRevoked,
+                detail: format!(
+                    "serial {serial} of the manifest does not list {term} for the group"
+                ),
+            };
+            self.refuse_request(context, id, result);
         }
     }
 

@@ -12,22 +12,29 @@ use anyhow::{Context, bail, ensure};
 use frostproof_api::{create_admin_token_command, generate_token};
 use frostproof_node::{get_unix_ms, lock_data_directory};
 use frostproof_protocol::{Manifest, SigningKey};
-use frostproof_provision::{load_signing_key, read_loaded_serial};
-use frostproof_replication::{SnapshotSink, SnapshotSource, StateMachine, Witnesses};
+use frostproof_provision::{ManifestUpdate, load_signing_key, read_loaded_serial};
+use frostproof_replication::{
+    ReplicaConfig, SnapshotSink, SnapshotSource, StateMachine, Witnesses,
+};
 use frostproof_store::{
-    COMMAND_VERSION, Command, Outcome, RefusalCode, RequestResult, Store, StoreEvent, StoreReader,
+    COMMAND_VERSION, Command, EditionCommands, Outcome, RefusalCode, RequestResult, Store,
+    StoreEvent, StoreReader,
 };
 use tempfile::NamedTempFile;
 use tokio::sync::watch;
 
 use super::{
+    edition_files::EditionFiles,
     operator::connect_to_gateway,
     retention::RUNNING_TIME_FILE_NAME,
-    setup::{LOG_DIRECTORY_NAME, STATE_DIRECTORY_NAME, load_replica_config},
+    setup::{
+        LOG_DIRECTORY_NAME, STATE_DIRECTORY_NAME, build_replica_config, list_peers,
+        load_replica_config,
+    },
     staging::{StagingDirectory, list_staging_directories},
     witness_links::WitnessLinks,
 };
-use crate::Config;
+use crate::{Config, Edition};
 
 /// The log's name in the staging directory, once the restore lacks only the renames into `data_dir`.
 const RESTORED_LOG_DIRECTORY_NAME: &str = "restored-log";
@@ -136,7 +143,7 @@ pub async fn restore_source(
         );
     }
     let node_key = load_signing_key(&config.key_file)?;
-    let (manifest, mut replica_config) = load_replica_config(config, &node_key)?;
+    let (file_manifest, mut replica_config) = load_replica_config(config, &node_key)?;
     let staging = StagingDirectory::create_in(data_dir)?;
     let [caller_uid, owner_uid] =
         [staging.get_path(), data_dir].map(|path| path.metadata().map(|metadata| metadata.uid()));
@@ -171,7 +178,18 @@ pub async fn restore_source(
     };
 
     let (reader, admin_token) = (store.get_reader(), generate_token());
+    let manifest = select_edition(config, &reader, file_manifest)?;
+    let replica_config = ReplicaConfig {
+        data_dir: replica_config.data_dir,
+        ..build_replica_config(config, &manifest, list_peers(&manifest), node_key.clone())?
+    };
+    let mut edition_result = Ok(());
     let create_commands = || {
+        let edition_commands =
+            create_edition_commands(&reader, &manifest).unwrap_or_else(|error| {
+                edition_result = Err(error);
+                None
+            });
         let revocations = (reader.list_tokens().into_iter()).map(|token| Command::ArchiveToken {
             token_hash: token.token_hash,
             unix_ms: get_unix_ms(),
@@ -182,6 +200,11 @@ pub async fn restore_source(
         ]
         .into_iter()
         .chain(revocations)
+        .chain(
+            edition_commands
+                .into_iter()
+                .flat_map(EditionCommands::into_sequence),
+        )
         .chain(create_refusal_commands(&reader))
         .map(|command| command.encode())
         .collect()
@@ -194,7 +217,8 @@ pub async fn restore_source(
         create_commands,
     )
     .await?;
-    // Without a leader, an edition reaches no log.
+    edition_result?;
+    // Before the command version allows editions, they reach no log.
     let serial = manifest.get_document().serial;
     if let Some(loaded_serial) = read_loaded_serial(source).filter(|loaded| *loaded > serial) {
         bail!(
@@ -206,6 +230,46 @@ pub async fn restore_source(
     drop(reader);
     install_restored_directories(staging, data_dir)?;
     Ok((admin_token, summary))
+}
+
+/// Returns the edition in `reader` if it is later than `file_manifest`, and records it in `data_dir`.
+fn select_edition(
+    config: &Config,
+    reader: &StoreReader,
+    file_manifest: Arc<Manifest>,
+) -> anyhow::Result<Arc<Manifest>> {
+    let serial = file_manifest.get_document().serial;
+    let Some(stored) = reader
+        .read_edition()?
+        .filter(|stored| stored.head.serial > serial)
+    else {
+        return Ok(file_manifest);
+    };
+    let files = EditionFiles::new(config);
+    let edition = Edition::from_committed(&stored, &[], files.load_registry_keys())
+        .with_context(|| describe_earlier_manifest(serial, stored.head.serial))?;
+    files.record_edition(&ManifestUpdate {
+        current: file_manifest,
+        delivered: Some(edition.manifest),
+    })
+}
+
+/// Returns the commands that commit `manifest`, unless the source has. Its log may end with a later edition.
+fn create_edition_commands(
+    reader: &StoreReader,
+    manifest: &Arc<Manifest>,
+) -> anyhow::Result<Option<EditionCommands>> {
+    let (stored, serial) = (reader.read_edition()?, manifest.get_document().serial);
+    if let Some(stored) = stored.as_ref().filter(|stored| stored.head.serial > serial) {
+        bail!(describe_earlier_manifest(serial, stored.head.serial));
+    }
+    Ok(Edition::from(manifest.clone()).create_commands(stored.as_ref()))
+}
+
+fn describe_earlier_manifest(serial: u64, committed_serial: u64) -> String {
+    format!(
+        "the manifest has serial {serial}, but the cluster had reached serial {committed_serial}: install the latest manifest on every gateway"
+    )
 }
 
 /// Refuses each pending request, since the source cannot know of a later cancellation.

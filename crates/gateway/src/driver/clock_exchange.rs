@@ -2,10 +2,7 @@
 //! editions. An answer repeats the query's monotonic time, which bounds the age of the reading.
 //! Each replication link also starts with the listener's wall time.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-};
+use std::{collections::HashMap, sync::Arc};
 
 use frostproof_node::{ClusterClock, get_unix_ms};
 use frostproof_protocol::{
@@ -13,7 +10,7 @@ use frostproof_protocol::{
     wire::{decode_message, encode_message},
 };
 use frostproof_replication::WallClock;
-use frostproof_transport::{Link, LinkEvent, LinkId, LinkVersion};
+use frostproof_transport::{Link, LinkEvent, LinkId};
 
 /// It differs from the tag of an edition's frames.
 const FRAME_TAG: u8 = 0;
@@ -26,12 +23,6 @@ type Answer = (Query, u64);
 #[derive(Default)]
 pub(super) struct ClockSender {
     links: HashMap<LinkId, Link>,
-}
-
-pub(super) struct ClockReceiver {
-    clock: Arc<ClusterClock>,
-    links: HashMap<LinkId, Link>,
-    differing_peers: HashSet<PublicKey>,
 }
 
 #[derive(Debug)]
@@ -64,63 +55,6 @@ impl ClockSender {
                     let answer: Answer = (query, get_unix_ms());
                     // The next query replaces a lost answer.
                     let _ = link.send(encode_message(&answer));
-                }
-            }
-        }
-    }
-}
-
-impl ClockReceiver {
-    pub(super) fn new(clock: Arc<ClusterClock>) -> Self {
-        Self {
-            clock,
-            links: HashMap::new(),
-            differing_peers: HashSet::new(),
-        }
-    }
-
-    pub(super) fn send_queries(&self) {
-        self.links.values().for_each(|link| self.send_query(link));
-    }
-
-    fn send_query(&self, link: &Link) {
-        if link.get_version() >= LinkVersion::V3 {
-            let query: Query = (FRAME_TAG, self.clock.get_monotonic_ms());
-            // The next query replaces a lost one.
-            let _ = link.send(encode_message(&query));
-        }
-    }
-
-    pub(super) fn handle_link_event(&mut self, event: LinkEvent, manifest: &Manifest) {
-        match event {
-            LinkEvent::Connected(link) => {
-                self.send_query(&link);
-                self.links.insert(link.get_id(), link);
-            }
-            LinkEvent::Disconnected(link_id) => drop(self.links.remove(&link_id)),
-            LinkEvent::Frame(link_id, frame) => {
-                let mut gateways = manifest.get_document().gateways.iter();
-                let key = (self.links.get(&link_id)).map(|link| PublicKey(link.get_peer_key()));
-                let sender = gateways.find(|entry| Some(entry.key) == key);
-                let (Some(sender), Ok(((FRAME_TAG, queried_at_ms), unix_ms))) =
-                    (sender, decode_message::<Answer>(&frame))
-                else {
-                    return;
-                };
-                let Some(agrees) = self
-                    .clock
-                    .record_answer(&sender.key, queried_at_ms, unix_ms)
-                else {
-                    return;
-                };
-                if agrees {
-                    self.differing_peers.remove(&sender.key);
-                } else if self.differing_peers.insert(sender.key) {
-                    tracing::warn!(
-                        peer_unix_ms = unix_ms,
-                        "the clock of {} differs from this gateway's",
-                        sender.name
-                    );
                 }
             }
         }

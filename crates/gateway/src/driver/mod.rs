@@ -2,19 +2,20 @@
 
 mod backup;
 mod clock_exchange;
-mod command_version;
 mod documents;
-mod editions;
-mod kept_gateways;
+mod edition_files;
+mod edition_loader;
+mod edition_log;
+mod installed_editions;
 mod leadership;
 mod link_events;
 mod operator;
+mod peer_links;
 mod peers;
 mod retention;
 mod setup;
 mod staging;
 mod state_metrics;
-mod subscription;
 mod term;
 mod view_publisher;
 mod witness_links;
@@ -22,8 +23,8 @@ mod witness_links;
 use std::{num::NonZeroUsize, pin::pin, sync::Arc};
 
 use anyhow::Context;
-use frostproof_api::{ApiContext, ApiMetrics, HttpConfig};
-use frostproof_distribution::{Publisher, Reloads};
+use frostproof_api::{ApiContext, ApiMetrics, EditionService, HttpConfig};
+use frostproof_distribution::{Publisher, Reloads, Subscriber};
 use frostproof_node::{
     ClusterClock, ReloadSignal, disable_core_dumps, init_logging, lock_data_directory,
     raise_open_file_limit, restart_process, serve_metrics, wait_for_shutdown,
@@ -36,7 +37,7 @@ use frostproof_transport::{Authorizer, Identity, LinkOptions, spawn_listener};
 use prometheus_client::registry::Registry;
 use tokio::{
     runtime::{Builder, Handle},
-    sync::{oneshot, watch},
+    sync::watch,
 };
 
 pub use self::backup::{BackupSummary, restore_backup, restore_source, write_backup};
@@ -46,9 +47,12 @@ pub use self::setup::import_commands;
 pub use self::setup::{initialize, initialize_with_token};
 use self::{
     documents::DocumentSender,
-    leadership::{DriverInputs, LeaderDriver},
+    edition_files::EditionFiles,
+    edition_loader::{EditionLoader, FILE_CHECK_INTERVAL, LoaderEvent},
+    edition_log::EditionLog,
+    leadership::{DriverInputs, LeaderDriver, create_ticker},
     link_events::create_link_channels,
-    setup::{STATE_DIRECTORY_NAME, load_initial_manifest, update_peers, wait_for_replica_config},
+    setup::{STATE_DIRECTORY_NAME, build_running_config},
     witness_links::WitnessLinks,
 };
 use crate::{Config, Gateway, Hooks, Metrics, dispatch::MAX_CREDIT_BYTES};
@@ -95,39 +99,6 @@ async fn serve(
     let reload_signal = ReloadSignal::install();
     let node_key = load_signing_key(&config.key_file)?;
     let own_key = get_public_key(&node_key);
-    let manifest = watch::Sender::new(load_initial_manifest(&config, &node_key)?);
-    let mut reloads = Reloads::new(reload_signal, &config.key_file, manifest.clone());
-    let publisher = Publisher::open(reloads.get_installer(), &config.data_dir);
-    let clock = Arc::new(ClusterClock::default());
-    let (notice_sender, replica_notices) = oneshot::channel();
-    tokio::spawn(subscription::subscribe_to_gateways(
-        publisher.clone(),
-        node_key.clone(),
-        hooks.get_connector(),
-        manifest.subscribe(),
-        clock.clone(),
-        replica_notices,
-    ));
-    let mut replica_config = tokio::select! {
-        () = &mut shutdown => return Ok(()),
-        result = wait_for_replica_config(&config, &node_key, manifest.subscribe(), &mut reloads) => result?,
-    };
-    replica_config.wall_clock = Some(Arc::new(clock_exchange::ReplicaClock(clock.clone())));
-
-    let witnesses = Arc::new(WitnessLinks::new(
-        &node_key,
-        &config.key_file,
-        manifest.subscribe(),
-    ));
-    replica_config.witnesses = Some(witnesses.clone());
-
-    if manifest.borrow().find_former_gateway(&own_key).is_some() {
-        tracing::warn!(
-            key_file = %config.key_file.display(),
-            "the manifest lists this gateway's key as replaced; it takes part only until it has left the voters"
-        );
-    }
-
     let describe_failure = || {
         format!(
             "cannot use the data in {}. If its disk is full, enlarge it and delete nothing in this directory. \
@@ -139,6 +110,29 @@ async fn serve(
         Store::open(&config.data_dir.join(STATE_DIRECTORY_NAME)).with_context(describe_failure)?;
     let reader = store.get_reader();
     let mut damage = pin!(store.wait_for_damage());
+    let files = EditionFiles::new(&config);
+    let build_config =
+        |manifest: &Manifest| build_running_config(&config, manifest, node_key.clone());
+    let editions = files.load_initial_editions(|manifest| build_config(manifest).map(drop))?;
+    // The boot gate asks the gateways of the latest edition, whether or not it is committed.
+    let latest = editions.candidate.as_ref().unwrap_or(&editions.running);
+    let (mut replica_config, initial_serial) =
+        (build_config(latest)?, latest.get_document().serial);
+    if latest.find_former_gateway(&own_key).is_some() {
+        tracing::warn!(
+            key_file = %config.key_file.display(),
+            "the manifest lists this gateway's key as replaced; it takes part only until it has left the voters"
+        );
+    }
+    let clock = Arc::new(ClusterClock::default());
+    replica_config.wall_clock = Some(Arc::new(clock_exchange::ReplicaClock(clock.clone())));
+    let manifest = watch::Sender::new(editions.running);
+    let witnesses = Arc::new(WitnessLinks::new(
+        &node_key,
+        &config.key_file,
+        manifest.subscribe(),
+    ));
+    replica_config.witnesses = Some(witnesses.clone());
     let replica =
         match Replica::start_with_connector(replica_config, store, hooks.get_connector()).await {
             // The advice to empty the directory must not accompany an error that is not the data's.
@@ -148,11 +142,41 @@ async fn serve(
             result => result.with_context(describe_failure)?,
         };
 
-    update_peers(&replica, &manifest.borrow());
-    let _ = notice_sender.send(replica.watch_notices());
-    tokio::spawn(command_version::raise_command_version(
-        replica.clone(),
-        reader.clone(),
+    let reloads = Reloads::new(reload_signal, &config.key_file, manifest.clone());
+    let publisher = Publisher::open(reloads.get_installer(), &config.data_dir);
+    let subscriber = Subscriber::start_for_gateway(publisher.clone());
+    let mut loader = EditionLoader {
+        own_key,
+        files: files.clone(),
+        reader: reader.clone(),
+        replica: replica.clone(),
+        publisher: publisher.clone(),
+        subscriber: subscriber.clone(),
+        reloads,
+        manifest: manifest.subscribe(),
+        state: watch::Sender::default(),
+        source: editions.source,
+        initial_serial,
+        pending_peers: None,
+        ticker: create_ticker(FILE_CHECK_INTERVAL),
+    };
+    loader.start(editions.candidate);
+    let log = Arc::new(EditionLog {
+        own_key,
+        replica: replica.clone(),
+        reader: reader.clone(),
+        files,
+        publisher: publisher.clone(),
+        manifest: manifest.subscribe(),
+        load_state: loader.state.subscribe(),
+        publication_lock: Arc::default(),
+    });
+    tokio::spawn(installed_editions::commit_installed_editions(log.clone()));
+    tokio::spawn(peer_links::dial_gateways(
+        subscriber,
+        node_key.clone(),
+        hooks.get_connector(),
+        manifest.subscribe(),
     ));
 
     tokio::spawn(retention::publish_setting(
@@ -177,8 +201,9 @@ async fn serve(
     let registry = Arc::new(registry);
     let _metrics_server = match config.metrics_listen {
         Some(listen) => {
-            let replica = replica.clone();
-            let is_ready = move || replica.get_status().is_ready();
+            let log = log.clone();
+            let is_ready =
+                move || log.replica.get_status().is_ready() && log.get_load_failure().is_none();
             Some(
                 serve_metrics(listen, registry.clone(), is_ready)
                     .await
@@ -206,7 +231,8 @@ async fn serve(
     .with_context(|| format!("cannot bind listen {}", config.listen))?;
 
     let api_context = ApiContext {
-        replica: Arc::new(replica.clone()),
+        replica: log.clone(),
+        editions: log,
         reader: reader.clone(),
         manifest: manifest.subscribe(),
         publisher: publisher.clone(),
@@ -242,6 +268,7 @@ async fn serve(
     let mut witness_task = tokio::spawn(witnesses.run(replica.clone()));
     tracing::info!(http_listen = %config.http_listen, "gateway started");
 
+    let mut manifests = manifest.subscribe();
     loop {
         tokio::select! {
             () = &mut shutdown => break,
@@ -255,18 +282,11 @@ async fn serve(
             error = &mut damage => return Err(error).with_context(describe_failure),
             cause = &mut witness_task => anyhow::bail!("the cluster was rolled back: {}", cause?),
             result = &mut driver_task => return Ok(result?),
-            reload = reloads.wait_for_reload() => {
-                let check = kept_gateways::check_publication(&reload, own_key, &replica).await;
-                // This blocks only the main thread, which serves no traffic.
-                let voter_keys = replica.get_status().voter_keys;
-                let result = check.and_then(|()| {
-                    editions::reload_manifest(&config.manifest, &config.data_dir, own_key, &voter_keys, &reload.update, reload.source)
-                });
-                reload.finish(result.inspect(|manifest| {
-                    update_peers(&replica, manifest);
-                }));
-                listener.close_unauthorized_links();
-                if let Err(error) = api_server.reload_certificate() {
+            Ok(()) = manifests.changed() => listener.close_unauthorized_links(),
+            event = loader.wait_for_event() => {
+                let is_reload = matches!(event, LoaderEvent::Reload(_));
+                loader.handle_event(event);
+                if is_reload && let Err(error) = api_server.reload_certificate() {
                     tracing::error!(%error, "reload refused; keeping the previous certificate");
                 }
             }

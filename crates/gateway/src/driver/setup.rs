@@ -1,30 +1,20 @@
 //! Loads a gateway's files, and creates the cluster.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc};
 
 use anyhow::{Context, bail};
 use frostproof_api::{create_admin_token_command, generate_token};
-use frostproof_distribution::Reloads;
 use frostproof_node::lock_data_directory;
 use frostproof_protocol::{FormerGateway, Hash, Manifest, PublicKey, SigningKey, get_public_key};
 use frostproof_provision::{load_node_manifest, load_signing_key};
-use frostproof_replication::{Peer, Replica, ReplicaConfig, ReplicaSettings};
+use frostproof_replication::{Peer, ReplicaConfig, ReplicaSettings};
 use frostproof_store::{COMMAND_VERSION, Command, Store};
-use tokio::{
-    sync::watch,
-    time::{Instant, timeout_at},
-};
 
-use super::editions::{reload_manifest, update_installed_manifest};
-use super::kept_gateways;
 use super::peers::{RegistryVerifier, check_peer_addresses, convert_gateways};
-use super::subscription::encode_notice_payload;
 use crate::Config;
 
 pub(super) const STATE_DIRECTORY_NAME: &str = "state";
 pub(super) const LOG_DIRECTORY_NAME: &str = "log";
-/// Covers several connection attempts and the transfer of a manifest, and still reports a wrong key soon.
-const EDITION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Creates the gateway cluster and returns its admin token. Run it once, on one stopped gateway.
 pub fn initialize(config: Config) -> anyhow::Result<String> {
@@ -82,73 +72,17 @@ pub(super) fn load_replica_config(
     })
 }
 
-/// A manifest that does not list this gateway is returned too, for the addresses of its peers. It
-/// is not recorded in `data_dir`, so the operator can still replace a wrong file.
-pub(super) fn load_initial_manifest(
-    config: &Config,
-    node_key: &SigningKey,
-) -> anyhow::Result<Arc<Manifest>> {
-    let mut unrecorded = None;
-    let result = load_node_manifest(&config.manifest, &config.data_dir, None, |manifest| {
-        build_running_config(config, &manifest, node_key.clone())
-            .inspect_err(|_| unrecorded = Some(manifest.clone()))?;
-        update_installed_manifest(&config.manifest, &config.data_dir, &manifest);
-        Ok(manifest)
-    });
-    unrecorded.map_or(result, Ok)
+pub(super) fn list_stolen_keys(manifest: &Manifest) -> Vec<[u8; 32]> {
+    Vec::from_iter(manifest.iter_stolen_keys().map(|key| key.0))
 }
 
-/// Loads editions until `manifest` lists this gateway as current or replaced, for at most [`EDITION_TIMEOUT`].
-pub(super) async fn wait_for_replica_config(
-    config: &Config,
-    node_key: &SigningKey,
-    manifest: watch::Receiver<Arc<Manifest>>,
-    reloads: &mut Reloads,
-) -> anyhow::Result<ReplicaConfig> {
-    let deadline = Instant::now() + EDITION_TIMEOUT;
-    loop {
-        let error = match build_running_config(config, &manifest.borrow(), node_key.clone()) {
-            Ok(replica_config) => return Ok(replica_config),
-            Err(error) => error,
-        };
-        tracing::warn!(%error, "waiting for a later edition from the other gateways");
-        let Ok(reload) = timeout_at(deadline, reloads.wait_for_reload()).await else {
-            bail!(
-                "{error}, and no edition with that key was fetched from its gateways in {EDITION_TIMEOUT:?}. \
-                 Check key_file and publish such an edition, or install it by hand as {}",
-                config.manifest.display()
-            );
-        };
-        let own_key = get_public_key(node_key);
-        let result = reload_manifest(
-            &config.manifest,
-            &config.data_dir,
-            own_key,
-            &[],
-            &reload.update,
-            reload.source,
-        );
-        reload.finish(result);
-    }
-}
-
-pub(super) fn update_peers(replica: &Replica, manifest: &Manifest) {
-    replica.set_notice_payload(encode_notice_payload(manifest));
-    replica.set_revoked_keys(list_stolen_keys(manifest));
-    replica.set_peers(manifest.get_document().serial, list_peers(manifest));
-}
-
-fn list_stolen_keys(manifest: &Manifest) -> Vec<[u8; 32]> {
-    Vec::from_iter(kept_gateways::list_stolen_keys(manifest.get_document()).map(|key| key.0))
-}
-
-fn list_peers(manifest: &Manifest) -> Vec<Peer> {
+pub(super) fn list_peers(manifest: &Manifest) -> Vec<Peer> {
     convert_gateways(&manifest.get_document().gateways)
 }
 
 /// A replaced gateway starts too, since a quorum may need it until it has left the voters.
-/// [`update_peers`] then takes it off the list, as in a gateway that has kept running.
-fn build_running_config(
+/// The loader then takes it off the list, as in a gateway that has kept running.
+pub(super) fn build_running_config(
     config: &Config,
     manifest: &Manifest,
     signing_key: SigningKey,
@@ -169,7 +103,7 @@ fn find_replaced_peer(manifest: &Manifest, key: PublicKey, address: SocketAddr) 
     })
 }
 
-fn build_replica_config(
+pub(super) fn build_replica_config(
     config: &Config,
     manifest: &Manifest,
     peers: Vec<Peer>,
@@ -178,7 +112,7 @@ fn build_replica_config(
     let key = get_public_key(&signing_key);
     let Some(node_index) = peers.iter().position(|peer| peer.public_key == key.0) else {
         bail!(
-            "{} lists no gateway with the key {key} of {}",
+            "{} lists no gateway with the key {key} of {}: check key_file, or install an edition that lists that key",
             config.manifest.display(),
             config.key_file.display()
         );

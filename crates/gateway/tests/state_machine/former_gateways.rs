@@ -1,10 +1,8 @@
 //! Pending requests whose requester key is retired.
 
-use std::sync::Arc;
-
 use frostproof_protocol::{
-    Authorization, Canonical, FormerGateway, GatewayEntry, Manifest, ManifestDocument, PublicKey,
-    RequestId, RequesterEntry, verify_signature, wire::CoordinatorToGateway,
+    Authorization, Canonical, FormerGateway, GatewayEntry, ManifestDocument, PublicKey, RequestId,
+    RequesterEntry, verify_signature, wire::CoordinatorToGateway,
 };
 use frostproof_store::{RefusalCode, RequestResult};
 
@@ -23,6 +21,7 @@ fn retire_key_and_edit(
     edit: fn(&mut ManifestDocument),
 ) -> (Harness, [RequestId; 2]) {
     let mut harness = Harness::new();
+    harness.is_dsse = true;
     let first_id = harness.submit_request("group-1", "first", u64::MAX);
     harness.dispatches.clear();
     let mut document = harness.manifest.get_document().clone();
@@ -46,8 +45,7 @@ fn retire_key_and_edit(
         .map(|entry| entry.name.clone())
         .collect();
     edit(&mut document);
-    harness.manifest = Arc::new(Manifest::new(document).unwrap());
-    harness.gateway.handle_manifest(harness.manifest.clone());
+    harness.publish_edition(document);
     let second_id = harness.submit_request("group-1", "second", u64::MAX);
     (harness, [first_id, second_id])
 }
@@ -88,9 +86,7 @@ fn requests_of_a_replaced_key_are_refused_once_it_is_declared_stolen() {
     let (mut harness, ids) = retire_key(Some(FormerGateway::Replaced));
     let mut document = harness.manifest.get_document().clone();
     document.requesters[0].former_gateway = Some(FormerGateway::Stolen);
-    harness
-        .gateway
-        .handle_manifest(Arc::new(Manifest::new(document).unwrap()));
+    harness.publish_edition(document);
     harness.process_outputs();
     assert_authorizations_revoked(&harness, ids);
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use frostproof_evidence::fixture::{Fixture, derive_node_key};
-use frostproof_gateway::{Gateway, Metrics, Now, Output, Verdict};
+use frostproof_gateway::{Edition, Gateway, Metrics, Now, Output, Verdict};
 use frostproof_protocol::{wire::*, *};
 use frostproof_replication::AppliedPosition;
 use frostproof_store::*;
@@ -122,6 +122,22 @@ impl Harness {
             former_gateway: None,
         });
         self.manifest = Arc::new(Manifest::new(document).unwrap());
+        self.gateway.handle_manifest(self.manifest.clone());
+    }
+
+    /// Commits `document`, which the gateway does not load yet.
+    pub fn commit_edition(&mut self, document: ManifestDocument) -> Arc<Manifest> {
+        let manifest = Arc::new(Manifest::new(document).unwrap());
+        let stored = self.reader.read_edition().unwrap();
+        let commands = Edition::from(manifest.clone()).create_commands(stored.as_ref());
+        for command in commands.unwrap().into_sequence() {
+            self.commit_command(command);
+        }
+        manifest
+    }
+
+    pub fn publish_edition(&mut self, document: ManifestDocument) {
+        self.manifest = self.commit_edition(document);
         self.gateway.handle_manifest(self.manifest.clone());
     }
 

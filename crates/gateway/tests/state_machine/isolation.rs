@@ -285,13 +285,13 @@ fn one_coordinator_cannot_open_a_circuit() {
 #[test]
 fn retirement_refuses_the_pending_requests_of_that_group() {
     let mut harness = Harness::new();
+    harness.list_requester();
     let ids = submit_backlog(&mut harness, "group-1", 1000, NO_DEADLINE);
     harness.submit_request("group-2", "a", NO_DEADLINE);
     let mut document = harness.manifest.get_document().clone();
+    document.groups[2].requesters = document.groups[1].requesters.clone();
     document.groups[1].retired = true;
-    harness
-        .gateway
-        .handle_manifest(Arc::new(Manifest::new(document).unwrap()));
+    harness.publish_edition(document);
     harness.process_outputs();
     assert_eq!(harness.reader.get_totals().refused_count, 1000);
     assert!(matches!(
@@ -461,13 +461,15 @@ fn backfill_and_large_requests_do_not_wait_for_the_whole_backlog_of_their_group(
 fn new_leader_refuses_by_its_current_edition() {
     for is_corrected in [false, true] {
         let mut harness = Harness::new();
+        harness.list_requester();
         let id = harness.submit_request("group-1", "a", NO_DEADLINE);
         harness.start_standby();
-        let mut document = harness.manifest.get_document().clone();
+        let original = harness.manifest.get_document().clone();
+        let mut document = original.clone();
         document.groups[1].retired = true;
-        (harness.gateway).handle_manifest(Arc::new(Manifest::new(document).unwrap()));
+        harness.publish_edition(document);
         if is_corrected {
-            harness.gateway.handle_manifest(harness.manifest.clone());
+            harness.publish_edition(original);
         }
         harness.start_term();
         assert_eq!(harness.get_result(id).is_none(), is_corrected);

@@ -1,24 +1,15 @@
-//! Pending requests whose requester or format an edition removes from their group.
+//! Refusals that follow from an edition: a removed requester or format, or a retired group or key.
 
-use std::sync::Arc;
+use std::time::Duration;
 
-use frostproof_gateway::Reachability;
 use frostproof_protocol::*;
 use frostproof_store::{RefusalCode, RequestResult};
 
 use crate::harness::{Harness, NO_DEADLINE, get_node_key};
 
-/// Loads the next edition, which has three gateways, and returns a follower's report of it.
-fn load_edition(harness: &mut Harness, format: Format, requesters: &[&str]) -> Reachability {
+fn build_edition(harness: &Harness, format: Format, requesters: &[&str]) -> ManifestDocument {
     let mut document = harness.manifest.get_document().clone();
     document.serial += 1;
-    let gateway_names = ["leader", "gateway-1", "gateway-2"];
-    document.gateways = Vec::from(gateway_names.map(|name| GatewayEntry {
-        name: name.parse().unwrap(),
-        key: get_node_key(name),
-        address: format!("{name}:1"),
-        replication_address: format!("{name}:2"),
-    }));
     document.requesters = Vec::from(["client", "other"].map(|name| RequesterEntry {
         name: name.parse().unwrap(),
         key: get_node_key(name),
@@ -29,16 +20,12 @@ fn load_edition(harness: &mut Harness, format: Format, requesters: &[&str]) -> R
         group.formats = vec![format];
         group.requesters = Vec::from_iter(requesters.iter().map(|name| name.parse().unwrap()));
     }
-    harness.manifest = Arc::new(Manifest::new(document).unwrap());
-    harness.gateway.handle_manifest(harness.manifest.clone());
-    harness.requester_key = get_node_key("client");
-    (harness.gateway.update_reachability(harness.get_now())).clone()
+    document
 }
 
-fn deliver_reports(harness: &mut Harness, reports: &[&Reachability]) {
-    let reports = (1..).zip(reports.iter().copied().cloned()).collect();
-    (harness.gateway).select_successor(harness.get_now(), 0, reports);
-    harness.process_outputs();
+fn publish_edition(harness: &mut Harness, format: Format, requesters: &[&str]) {
+    harness.publish_edition(build_edition(harness, format, requesters));
+    harness.requester_key = get_node_key("client");
 }
 
 #[test]
@@ -49,13 +36,11 @@ fn requests_of_a_removed_requester_or_format_are_refused() {
         (Format::Dsse, "client", Some("the format raw")),
     ] {
         let mut harness = Harness::new();
-        load_edition(&mut harness, Format::Raw, &["client", "other"]);
+        publish_edition(&mut harness, Format::Raw, &["client", "other"]);
         let first_id = harness.submit_request("group-1", "first", NO_DEADLINE);
-        let report = load_edition(&mut harness, format, &[requester]);
+        publish_edition(&mut harness, format, &[requester]);
         harness.change_leader();
         let second_id = harness.submit_request("group-1", "second", NO_DEADLINE);
-        harness.advance_clock(5000);
-        deliver_reports(&mut harness, &[&report, &report]);
         for id in [first_id, second_id] {
             match (harness.get_result(id), expected) {
                 (None, None) => {}
@@ -69,39 +54,67 @@ fn requests_of_a_removed_requester_or_format_are_refused() {
     }
 }
 
-#[test]
-fn request_that_a_later_edition_may_allow_is_not_refused() {
-    let (mut leader, mut follower) = (Harness::new(), Harness::new());
-    let report = load_edition(&mut leader, Format::Raw, &["other"]);
-    let [_, later_report] = [(); 2].map(|()| load_edition(&mut follower, Format::Raw, &["client"]));
-    let id = leader.submit_request("group-1", "a", NO_DEADLINE);
-    deliver_reports(&mut leader, &[&report, &report]);
-    leader.advance_clock(5000);
-    deliver_reports(&mut leader, &[&report]);
-    deliver_reports(&mut leader, &[&report, &Reachability::default()]);
-    deliver_reports(&mut leader, &[&report, &later_report]);
-    load_edition(&mut leader, Format::Raw, &["client"]);
-    deliver_reports(&mut leader, &[&report, &later_report]);
-    assert_eq!(leader.get_result(id), None);
+const REVOCATIONS: [fn(&mut ManifestDocument); 4] = [
+    |document| document.groups[1].retired = true,
+    |document| document.groups[1].formats = vec![Format::Dsse],
+    |document| document.groups[1].requesters.clear(),
+    |document| document.requesters[0].retired = true,
+];
+
+/// Returns a leader that runs an edition with `revoke` applied, and a later edition that undoes it.
+fn start_with_revocation(revoke: fn(&mut ManifestDocument)) -> (Harness, ManifestDocument) {
+    let mut harness = Harness::new();
+    let mut document = build_edition(&harness, Format::Raw, &["client"]);
+    revoke(&mut document);
+    harness.publish_edition(document);
+    harness.requester_key = get_node_key("client");
+    let mut correction = build_edition(&harness, Format::Raw, &["client"]);
+    correction.groups[1].retired = false;
+    (harness, correction)
+}
+
+#[track_caller]
+fn assert_signed_after_load(
+    harness: &mut Harness,
+    manifest: std::sync::Arc<Manifest>,
+    id: RequestId,
+) {
+    assert_eq!(harness.get_result(id), None);
+    harness.commit_delay = Duration::ZERO;
+    harness.gateway.handle_manifest(manifest);
+    harness.process_outputs();
+    let dispatch = harness.dispatches.pop_back().unwrap();
+    harness.return_signature(&dispatch);
+    assert!(matches!(
+        harness.get_result(id),
+        Some(RequestResult::Signed { .. })
+    ));
 }
 
 #[test]
-#[should_panic(expected = "known issue: a removed requester's request stays pending")]
-fn known_issue_request_of_a_removed_requester_stays_pending_while_a_gateway_is_down() {
-    let [is_refused_with_all, is_refused_without_one] = [2, 1].map(|follower_count| {
-        let mut harness = Harness::new();
-        load_edition(&mut harness, Format::Raw, &["client", "other"]);
+fn leader_that_has_not_loaded_the_committed_edition_refuses_nothing_by_its_own() {
+    for revoke in REVOCATIONS {
+        let (mut harness, correction) = start_with_revocation(revoke);
+        let refused_id = harness.submit_request("group-1", "earlier", NO_DEADLINE);
+        assert!(matches!(
+            harness.get_result(refused_id),
+            Some(RequestResult::Refused { .. })
+        ));
+        let manifest = harness.commit_edition(correction);
+        let id = harness.submit_request("group-1", "later", NO_DEADLINE);
+        assert_signed_after_load(&mut harness, manifest, id);
+    }
+}
+
+#[test]
+fn refusal_that_a_later_edition_overtakes_in_the_log_has_no_effect() {
+    for revoke in REVOCATIONS {
+        let (mut harness, correction) = start_with_revocation(revoke);
+        harness.commit_delay = Duration::from_millis(5);
         let id = harness.submit_request("group-1", "a", NO_DEADLINE);
-        let report = load_edition(&mut harness, Format::Raw, &["other"]);
-        for _ in 0..12 {
-            harness.advance_clock(5000);
-            deliver_reports(&mut harness, &vec![&report; follower_count]);
-        }
-        harness.get_result(id).is_some()
-    });
-    assert!(is_refused_with_all);
-    assert!(
-        is_refused_without_one,
-        "known issue: a removed requester's request stays pending"
-    );
+        assert!(!harness.uncommitted_commands.is_empty());
+        let manifest = harness.commit_edition(correction);
+        harness.advance_clock(10);
+        assert_signed_after_load(&mut harness, manifest, id);
+    }
 }

@@ -10,7 +10,7 @@ use frostproof_provision::{
     load_manifest, load_signing_key,
     publication::{
         EDITION_HEADER_FILE_NAME, SIGNATURES_FILE_NAME, Signatures, SignedManifest,
-        save_edition_header,
+        load_edition_header, save_edition_header,
     },
     read_manifest, summarize_names,
 };
@@ -74,12 +74,16 @@ impl PublishArguments {
                 self.directory.display()
             )
         })?;
+        // Release 0.3.0 signs no header, and leaves that of an earlier edition in the directory.
+        let header_signature = (load_edition_header(&self.directory)?)
+            .filter(|header| header.body.digest == manifest.get_digest())
+            .map(|header| header.signature);
         let edition = SignedManifest {
             manifest: manifest.get_document(),
             signatures,
         };
         let status = call_gateways(&self.connection, None, async |client| {
-            client.publish_manifest(&edition).await
+            client.publish_edition(&edition, header_signature).await
         })?;
         check_conflicts(&status)?;
         println!(
@@ -111,11 +115,13 @@ impl StatusArguments {
 
 fn check_conflicts(status: &ManifestStatus) -> Result<()> {
     match summarize_names(
-        (status.conflicting_gateways.iter()).chain(&status.conflicting_coordinators),
+        (status.conflicting_gateways.iter())
+            .chain(&status.conflicting_coordinators)
+            .chain(&status.conflicting_signers),
     ) {
         None => Ok(()),
         Some(names) => bail!(
-            "serial {} names two editions: that of {names} differs from the answering gateway's, and any node may have either; publish the intended one under a higher serial",
+            "serial {} names two editions: {names} loaded another one than the answering gateway; publish the intended one under a higher serial",
             status.serial
         ),
     }

@@ -1,10 +1,11 @@
 //! Published editions and uploaded enrollments.
 
-use std::fs;
+use std::{fs, sync::Arc};
 
 use frostproof_check::Checker;
 use frostproof_client::{Client, ClientOptions, Error, ManifestStatus};
 use frostproof_evidence::parse_bundle_json;
+use frostproof_gateway::{Edition, write_backup};
 use frostproof_lab::{
     directory::Topology,
     harness::{WAIT_TIMEOUT, wait_until},
@@ -12,13 +13,13 @@ use frostproof_lab::{
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{Manifest, Signed, get_public_key};
 use frostproof_provision::{
-    load_signing_key,
-    publication::{RegistryKeys, Signatures},
-    read_manifest, save_manifest,
+    load_signing_key, publication::Signatures, read_manifest, save_manifest,
 };
+use frostproof_replication::{OperatorClient, SnapshotSink, StateMachine};
+use frostproof_store::Store;
 use serde_json::json;
 
-use super::{create_request, registry::*};
+use super::{create_request, dead_gateway::load_config, registry::*};
 use crate::support::TestCluster;
 
 #[track_caller]
@@ -74,53 +75,78 @@ async fn nodes_keep_an_edition_and_fetch_it_again_after_losing_their_disks() {
     cluster.sign_release("group-0", 5).await.unwrap();
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn status_names_a_gateway_with_another_edition_of_the_same_serial() {
-    let cluster = TestCluster::start(json!([])).await;
-    let options = ClientOptions::new(
-        &cluster.cluster.gateway_urls[..1],
-        Some(&cluster.cluster.token),
-    );
-    let client = Client::new(options).unwrap();
-    let wait_for_conflicts = async |serial, expected_names: &[&str]| {
-        let has_status = async || {
-            let status = client.get_manifest_status().await?;
-            let names = status.conflicting_gateways.iter().map(ToString::to_string);
-            let is_loaded = (status.nodes.iter()).all(|node| node.serial == Some(serial));
-            Ok((is_loaded && names.eq(expected_names.iter().copied())).then_some(()))
-        };
-        wait_until("the status has the expected conflicts", has_status)
-            .await
-            .unwrap();
-    };
-    // The first publication reaches only gateway-0, since the others pin no registry key.
-    let other_names = ["gateway-1", "gateway-2"];
-    let key_paths = other_names
-        .map(|name| RegistryKeys::get_path(&cluster.cluster.get_node(name).unwrap().key_file));
-    for path in &key_paths {
-        fs::rename(path, path.with_extension("old")).unwrap();
-    }
-    let first = sign_edition(&cluster, |document| document.groups[0].retired = true).unwrap();
-    let is_published = async || {
-        let status = client.get_manifest_status().await?;
-        Ok(status.published_serial.filter(|serial| *serial == 2))
-    };
-    tokio::select! {
-        result = client.publish_manifest(&first) => panic!("{result:?}"),
-        result = wait_until("gateway-0 offers the edition", is_published) => result.unwrap(),
-    };
-    cluster.kill_node("gateway-0").unwrap();
-    for path in &key_paths {
-        fs::rename(path.with_extension("old"), path).unwrap();
-    }
-    let second = sign_edition(&cluster, |_| ()).unwrap();
-    cluster.client.publish_manifest(&second).await.unwrap();
-    cluster.restart_node("gateway-0").unwrap();
-    wait_for_conflicts(2, &other_names).await;
+fn connect_to_gateway(cluster: &TestCluster, index: usize) -> Client {
+    let url = &cluster.cluster.gateway_urls[index];
+    Client::new(ClientOptions::new([url], Some(&cluster.cluster.token))).unwrap()
+}
 
-    let correction = publish_edition(&cluster, |document| document.serial = 3);
-    correction.await.unwrap();
-    wait_for_conflicts(3, &[]).await;
+#[tokio::test(flavor = "multi_thread")]
+async fn one_of_two_concurrent_editions_of_a_serial_is_committed() {
+    let cluster = TestCluster::start(json!([])).await;
+    let editions = [false, true].map(|is_retired| {
+        sign_edition(&cluster, |document| document.groups[0].retired = is_retired).unwrap()
+    });
+    let clients = [0, 1, 2].map(|index| connect_to_gateway(&cluster, index));
+    let (first, second) = tokio::join!(
+        clients[0].publish_manifest(&editions[0]),
+        clients[1].publish_manifest(&editions[1])
+    );
+    let is_retired = second.is_ok();
+    let error = if is_retired { first } else { second }.unwrap_err();
+    assert!(
+        error.to_string().contains("needs a serial above 2"),
+        "{error}"
+    );
+    wait_for_serial(&cluster, 2).await.unwrap();
+    for client in clients {
+        assert_eq!(
+            client.list_groups().await.unwrap()[0].other_fields["retired"],
+            is_retired
+        );
+        let status = client.get_manifest_status().await.unwrap();
+        assert_eq!(
+            [status.conflicting_gateways, status.conflicting_signers].concat(),
+            []
+        );
+    }
+}
+
+/// The node key of a gateway suffices to commit any command.
+#[tokio::test(flavor = "multi_thread")]
+async fn unsigned_edition_in_the_log_runs_nowhere_and_is_replaced_by_hand() -> anyhow::Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    publish_edition(&cluster, |_| ()).await?;
+    let config = load_config(&cluster, "gateway-0");
+    let backup_path = cluster.cluster.directory.join("backup");
+    write_backup(&config, &backup_path).await?;
+    let mut store = Store::open(&cluster.cluster.directory.join("copy"))?;
+    let mut sink = store.create_snapshot_sink()?;
+    sink.read_from(&mut fs::File::open(backup_path)?)?;
+    store.install_snapshot(sink)?;
+
+    let forged = sign_edition(&cluster, |document| {
+        (document.serial, document.groups[0].retired) = (u64::MAX, true)
+    })?;
+    let commands = Edition::from(Arc::new(Manifest::new(forged.manifest)?))
+        .create_commands(store.get_reader().read_edition()?.as_ref());
+    let node_key = load_signing_key(&config.key_file)?;
+    let operator = OperatorClient::connect(&node_key, config.replication_listen).await?;
+    for command in commands.unwrap().into_sequence() {
+        operator.propose(command.encode()).await?;
+    }
+    for index in 0..3 {
+        let status = connect_to_gateway(&cluster, index).get_status().await?;
+        assert_eq!(status.other_fields["manifest_serial"], 2);
+        assert_eq!(status.other_fields["ready"], false);
+    }
+
+    save_manifest(
+        &cluster.cluster.manifest,
+        &sign_edition(&cluster, |_| ())?.manifest,
+    )?;
+    cluster.wait_until_ready().await?;
+    assert_eq!(cluster.client.get_manifest_status().await?.serial, 3);
+    cluster.sign_release("group-0", 1).await
 }
 
 /// Gives the node `name` serial 2 as a file, publishes other content under that serial, and returns
@@ -158,17 +184,9 @@ async fn status_names_a_coordinator_with_another_edition_of_the_same_serial() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the status shows a signer's serial and no conflict")]
-async fn known_issue_status_misses_a_signer_with_another_edition_of_the_same_serial() {
+async fn status_names_a_signer_with_another_edition_of_the_same_serial() {
     let status = publish_beside_installed_edition("signer-0").await;
-    assert!(
-        serde_json::to_string(&status)
-            .unwrap()
-            .matches("\"signer-0\"")
-            .count()
-            > 1,
-        "known issue: the status shows a signer's serial and no conflict"
-    );
+    assert_eq!(status.conflicting_signers, ["signer-0".parse().unwrap()]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -313,7 +331,7 @@ async fn signer_with_the_whole_manifest_accepts_a_delivered_extract() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn gateway_with_an_older_edition_gives_no_final_rejection() {
+async fn gateway_that_cannot_verify_the_edition_gives_no_final_rejection_until_it_has_the_file() {
     let cluster = TestCluster::start(json!([])).await;
     let config = &cluster.cluster.get_node("gateway-2").unwrap().config;
     std::fs::remove_file(config.with_file_name("registry.pub")).unwrap();
@@ -345,6 +363,16 @@ async fn gateway_with_an_older_edition_gives_no_final_rejection() {
             wait_until(expected_code, has_code).await.unwrap();
         }
     }
+    let readiness = http
+        .get(format!("{}/readyz", urls[2]))
+        .send()
+        .await
+        .unwrap();
+    let text = readiness.text().await.unwrap();
+    assert!(text.contains("no registry key is pinned"), "{text}");
+    save_manifest(&cluster.cluster.manifest, &edition.manifest).unwrap();
+    cluster.wait_until_ready().await.unwrap();
+    wait_for_serial(&cluster, 2).await.unwrap();
 }
 
 /// A starting coordinator's links connect together, so its driver handles their events in one batch.

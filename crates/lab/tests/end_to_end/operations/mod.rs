@@ -6,7 +6,6 @@ mod dead_gateway;
 mod editions;
 mod enrollments;
 mod gateway_changes;
-mod lifecycle;
 mod lost_evidence;
 mod monitoring;
 mod procedures;

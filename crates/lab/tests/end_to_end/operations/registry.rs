@@ -12,7 +12,7 @@ use frostproof_lab::{
 };
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{
-    CoordinatorEntry, Manifest, ManifestDocument, PublicKey, SigningKey, get_public_key,
+    CoordinatorEntry, Manifest, ManifestDocument, PublicKey, Signed, SigningKey, get_public_key,
     json::parse_json,
 };
 use frostproof_provision::{
@@ -42,13 +42,25 @@ pub fn sign_edition(
     })
 }
 
+/// Does what `manifest publish` does.
+pub async fn publish_with_header(cluster: &TestCluster, edition: &SignedManifest) -> Result<()> {
+    let registry_key = load_signing_key(cluster.cluster.get_registry_key_file())?;
+    let header = Manifest::new(edition.manifest.clone())?.build_edition_header();
+    let signature = Signed::sign(header, &registry_key).signature;
+    (cluster
+        .client
+        .publish_edition(edition, Some(signature))
+        .await)?;
+    Ok(())
+}
+
 /// Also replaces the cluster's manifest file, for new nodes and the history checker.
 pub async fn publish_edition(
     cluster: &TestCluster,
     edit: impl FnOnce(&mut ManifestDocument),
 ) -> Result<()> {
     let edition = sign_edition(cluster, edit)?;
-    cluster.client.publish_manifest(&edition).await?;
+    publish_with_header(cluster, &edition).await?;
     Ok(save_manifest(&cluster.cluster.manifest, &edition.manifest)?)
 }
 

@@ -1,0 +1,31 @@
+//! What the API needs from the part of the gateway that commits and loads editions of the manifest.
+
+use bytes::Bytes;
+use frostproof_protocol::{Hash, Signature};
+use futures::future::BoxFuture;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum PublicationError {
+    /// The edition is not committed, and a repetition alone does not help.
+    #[error("{0}")]
+    Refused(String),
+    /// The edition may be committed.
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("the token was revoked")]
+    Unauthorized,
+}
+
+pub trait EditionService: Send + Sync + 'static {
+    /// Commits the `SignedManifest` in `json` unless the token is revoked first, and returns its
+    /// serial once this gateway has loaded it.
+    fn publish_edition(
+        &self,
+        json: Bytes,
+        header_signature: Option<Signature>,
+        token_hash: Hash,
+    ) -> BoxFuture<'static, Result<u64, PublicationError>>;
+
+    /// Returns why this gateway cannot run the committed edition.
+    fn get_load_failure(&self) -> Option<String>;
+}

@@ -1,0 +1,273 @@
+//! The replicated log as the API sees it: with the committed edition loaded after each read barrier.
+
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow};
+use bytes::Bytes;
+use frostproof_api::{CommandLog, EditionService, LogError, PublicationError};
+use frostproof_distribution::Publisher;
+use frostproof_protocol::{Hash, Manifest, PublicKey, Signature, json::parse_json};
+use frostproof_provision::publication::SignedManifest;
+use frostproof_replication::{PrepareError, Replica, Status};
+use frostproof_store::{Command, EDITION_COMMAND_VERSION, EditionCommands, Response, StoreReader};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
+use tokio::{
+    sync::{Mutex, watch},
+    task::spawn_blocking,
+};
+
+use super::{
+    edition_files::EditionFiles,
+    edition_loader::{LoadState, offer_header},
+    setup::list_peers,
+};
+use crate::{Edition, check_successor, editions::FileReports};
+
+/// About 1 MiB in the log ahead of a new request.
+const MAX_CONCURRENT_CHUNK_COUNT: usize = 16;
+/// A conflict is followed by an attempt that finds the edition committed, or refuses it.
+const MAX_ATTEMPT_COUNT: usize = 3;
+
+#[derive(Clone)]
+pub(super) struct EditionLog {
+    pub own_key: PublicKey,
+    pub replica: Replica,
+    pub reader: StoreReader,
+    pub files: EditionFiles,
+    pub publisher: Arc<Publisher>,
+    pub manifest: watch::Receiver<Arc<Manifest>>,
+    pub load_state: watch::Receiver<LoadState>,
+    /// A publication holds several copies of a manifest, so they run in turn.
+    pub publication_lock: Arc<Mutex<()>>,
+}
+
+/// Who vouches for an edition.
+#[derive(Clone, Copy)]
+pub(super) enum Authority {
+    /// The registry's signature, and the admin token with this hash.
+    Token(Hash),
+    /// The gateways' files.
+    Files,
+}
+
+fn create_unavailable_error(cause: impl std::fmt::Display) -> PublicationError {
+    PublicationError::Unavailable(format!("{cause:#}"))
+}
+
+fn create_refusal(cause: anyhow::Error) -> PublicationError {
+    PublicationError::Refused(format!("{cause:#}"))
+}
+
+async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, PublicationError> + Send + 'static,
+) -> Result<T, PublicationError> {
+    spawn_blocking(work)
+        .await
+        .map_err(create_unavailable_error)?
+}
+
+impl EditionLog {
+    /// Returns once this gateway has loaded the committed `edition`.
+    pub async fn commit_edition(
+        &self,
+        edition: Edition,
+        authority: Authority,
+    ) -> Result<(), PublicationError> {
+        let _publication = self.publication_lock.lock().await;
+        let edition = Arc::new(edition);
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            self.read_barrier()
+                .await
+                .map_err(create_unavailable_error)?;
+            let (log, planned) = (self.clone(), edition.clone());
+            let Some(EditionCommands { chunks, commit }) =
+                run_blocking(move || log.plan_commands(&planned, authority)).await?
+            else {
+                return Ok(());
+            };
+            self.prepare_members(&edition.manifest).await?;
+            (stream::iter(chunks).map(|chunk| self.propose_command(chunk)))
+                .buffer_unordered(MAX_CONCURRENT_CHUNK_COUNT)
+                .try_for_each(async |_| Ok(()))
+                .await?;
+            let (log, manifest) = (self.clone(), edition.manifest.clone());
+            run_blocking(move || {
+                log.protect_single_gateway(&manifest)
+                    .map_err(create_refusal)
+            })
+            .await?;
+            let commit = match authority {
+                Authority::Token(token_hash) => commit.require_token(token_hash),
+                Authority::Files => commit,
+            };
+            match self.propose_command(commit).await? {
+                Response::Applied => {
+                    return self.read_barrier().await.map_err(create_unavailable_error);
+                }
+                Response::Unauthorized => {
+                    // The log may apply a command twice, and report the second response.
+                    self.read_barrier()
+                        .await
+                        .map_err(create_unavailable_error)?;
+                    return (self.reader.is_committed_edition(&edition.manifest))
+                        .then_some(())
+                        .ok_or(PublicationError::Unauthorized);
+                }
+                _ => {}
+            }
+        }
+        Err(create_unavailable_error(
+            "other publications were committed during the call",
+        ))
+    }
+
+    async fn publish_signed_manifest(
+        self,
+        json: Bytes,
+        header_signature: Option<Signature>,
+        token_hash: Hash,
+    ) -> Result<u64, PublicationError> {
+        let (files, replica) = (self.files.clone(), self.replica.clone());
+        let verify = move || {
+            let SignedManifest {
+                manifest,
+                signatures,
+            } = parse_json(&json)?;
+            let edition = Edition {
+                manifest: Arc::new(Manifest::new(manifest).context("manifest")?),
+                signatures: Some(signatures),
+                header_signature,
+            };
+            edition.verify(&files.load_registry_keys()?)?;
+            // A stolen leader does not commit its own revocation.
+            offer_header(&replica, edition.build_signed_header());
+            Ok(edition)
+        };
+        let edition = run_blocking(move || verify().map_err(create_refusal)).await?;
+        let serial = edition.manifest.get_document().serial;
+        self.commit_edition(edition, Authority::Token(token_hash))
+            .await?;
+        Ok(serial)
+    }
+
+    /// Returns `None` if `edition` is committed. The caller has passed a read barrier.
+    fn plan_commands(
+        &self,
+        edition: &Edition,
+        authority: Authority,
+    ) -> Result<Option<EditionCommands>, PublicationError> {
+        if self.reader.get_command_version() < EDITION_COMMAND_VERSION {
+            return Err(create_unavailable_error(
+                "this gateway accepts publications once all gateways are upgraded, vote and run the same edition; until then, install an edition by hand",
+            ));
+        }
+        let stored = self
+            .reader
+            .read_edition()
+            .map_err(create_unavailable_error)?;
+        let (running, load_state) = (
+            self.manifest.borrow().clone(),
+            self.load_state.borrow().clone(),
+        );
+        if let Some(head) = stored.as_ref().map(|stored| stored.head)
+            && ![&running, &edition.manifest]
+                .iter()
+                .any(|manifest| manifest.get_digest() == head.digest)
+        {
+            // Only the operator can tell that a stolen key has committed it, and replaces it by hand.
+            match (
+                load_state.failure.filter(|_| load_state.head == Some(head)),
+                authority,
+            ) {
+                (Some(_), Authority::Files)
+                    if edition.manifest.get_digest() != running.get_digest() => {}
+                (failure, _) => {
+                    let cause = failure.unwrap_or_else(|| {
+                        format!("serial {} was committed during the call", head.serial)
+                    });
+                    return Err(PublicationError::Unavailable(cause));
+                }
+            }
+        }
+        check_successor(&running, &edition.manifest).map_err(create_refusal)?;
+        if let Authority::Token(_) = authority {
+            // Not final, since a report can be a second old.
+            (FileReports(self.publisher.list_reported_files()).check_pinned_keys(edition))
+                .map_err(create_unavailable_error)?;
+        }
+        Ok(edition.create_commands(stored.as_ref()))
+    }
+
+    async fn prepare_members(&self, manifest: &Manifest) -> Result<(), PublicationError> {
+        let preparation =
+            (self.replica).prepare_members(manifest.get_document().serial, list_peers(manifest));
+        preparation.await.map_err(|error| match error {
+            PrepareError::Unavailable(_) => create_unavailable_error(error),
+            PrepareError::NotReady(_) => create_refusal(error.into()),
+        })
+    }
+
+    /// With an old `data_dir` and an old `manifest` file, a single gateway would ask nobody and lead alone.
+    fn protect_single_gateway(&self, next: &Manifest) -> anyhow::Result<()> {
+        let running = self.manifest.borrow().clone();
+        let next = next.get_document();
+        match &running.get_document().gateways[..] {
+            [only] if next.gateways.len() > 1 && only.key == self.own_key => {
+                (self.files.check_manifest_outside_data_dir())
+                    .and_then(|()| self.files.install_gateway_list(next))
+                    .with_context(|| format!(
+                        "an edition that adds peers to a single gateway must be stored outside its data_dir: install it by hand as {}, and publish it again",
+                        self.files.get_manifest_path().display()
+                    ))
+            }
+            [only] if next.gateways.len() > 1 => Err(anyhow!("publish this edition at {}", only.name)),
+            _ => Ok(()),
+        }
+    }
+
+    pub async fn propose_command(&self, command: Command) -> Result<Response, PublicationError> {
+        let response = self.replica.propose(command.encode()).await;
+        Response::decode(&response.map_err(create_unavailable_error)?)
+            .map_err(create_unavailable_error)
+    }
+}
+
+impl CommandLog for EditionLog {
+    fn propose(&self, commands: Vec<Bytes>) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
+        CommandLog::propose(&self.replica, commands)
+    }
+
+    /// It also ends if the load fails, so that the calls which need no manifest still work.
+    fn read_barrier(&self) -> BoxFuture<'_, Result<(), LogError>> {
+        Box::pin(async {
+            CommandLog::read_barrier(&self.replica).await?;
+            let revision = self.reader.get_edition_head().map(|head| head.revision);
+            let is_loaded = |state: &LoadState| state.head.map(|head| head.revision) >= revision;
+            (self.load_state.clone().wait_for(is_loaded).await)
+                .map(drop)
+                .map_err(|_| LogError("this gateway is stopping".to_owned()))
+        })
+    }
+
+    fn get_status(&self) -> Status {
+        self.replica.get_status()
+    }
+}
+
+impl EditionService for EditionLog {
+    fn get_load_failure(&self) -> Option<String> {
+        self.load_state.borrow().failure.clone()
+    }
+
+    fn publish_edition(
+        &self,
+        json: Bytes,
+        header_signature: Option<Signature>,
+        token_hash: Hash,
+    ) -> BoxFuture<'static, Result<u64, PublicationError>> {
+        (self
+            .clone()
+            .publish_signed_manifest(json, header_signature, token_hash))
+        .boxed()
+    }
+}
