@@ -16,10 +16,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::blocking::run_blocking;
-use crate::gate_record::GateRecord;
 use crate::history::History;
 use crate::membership::Membership;
-use crate::membership_history::MembershipSpan;
 use crate::stall_timer::StallTimer;
 use crate::state_machine::{AppliedPosition, SnapshotSink, SnapshotSource, StateMachine};
 use crate::types::{ClusterIdentity, Entry, LogId, Payload, TypeConfig};
@@ -173,8 +171,6 @@ struct SharedApplier {
     persisted: Mutex<Option<AppliedState>>,
     apply_timer: StallTimer,
     command_count: AtomicU64,
-    /// Stores the membership history. A restore records none.
-    gate: Option<Arc<GateRecord>>,
 }
 
 #[derive(Clone)]
@@ -182,7 +178,7 @@ pub(crate) struct Applier(Arc<SharedApplier>);
 
 impl Applier {
     /// Blocks.
-    pub fn open(machine: impl StateMachine, gate: Option<Arc<GateRecord>>) -> io::Result<Self> {
+    pub fn open(machine: impl StateMachine) -> io::Result<Self> {
         Ok(Self(Arc::new(SharedApplier {
             applied: watch::Sender::new(machine.load_applied_state()?),
             history: Mutex::new(machine.load_history()?),
@@ -192,7 +188,6 @@ impl Applier {
             persisted: Mutex::default(),
             apply_timer: StallTimer::default(),
             command_count: AtomicU64::default(),
-            gate,
         })))
     }
 
@@ -344,7 +339,6 @@ impl Applier {
             .unwrap_or_default();
         let mut commands = Vec::new();
         let mut command_counts = Vec::with_capacity(entries.len());
-        let mut ended_spans = Vec::new();
         let mut history = self.0.history.lock();
         let mut is_history_changed = false;
         for entry in entries {
@@ -359,11 +353,6 @@ impl Applier {
             };
             if needs_witness {
                 (self.0.last_change_index).store(entry.log_id.index, Ordering::Relaxed);
-            }
-            if matches!(entry.payload, Payload::VoterIds(_) | Payload::Membership(_))
-                && let Some((log_id, previous)) = membership.get_entry()
-            {
-                ended_spans.push(MembershipSpan::new(log_id, &previous, entry.log_id.index));
             }
             match entry.payload {
                 Payload::Blank | Payload::BeginTerm(_) => {}
@@ -381,12 +370,6 @@ impl Applier {
             machine.store_history(&history)?;
         }
         drop(history);
-        // Before the state, after which the entries may be purged.
-        if let Some(gate) = self.0.gate.as_ref().filter(|_| !ended_spans.is_empty()) {
-            gate.update_membership_history(|history| {
-                ended_spans.iter().for_each(|span| history.push_span(*span));
-            });
-        }
         let state = AppliedState {
             identity,
             log_id,

@@ -99,8 +99,6 @@ pub struct ReplicaSettings {
     pub leader_lease: Duration,
     /// How long a proposal or read barrier is retried.
     pub request_timeout: Duration,
-    /// A replica that knows no peer waits this long at its start for the notice of an unknown one.
-    pub notice_timeout: Duration,
     /// The length of the log that is kept after it was applied.
     pub retained_log_bytes: u64,
     /// The leader keeps the log up to this length for a lagging peer, which then needs no snapshot.
@@ -118,7 +116,6 @@ impl Default for ReplicaSettings {
             max_failure_timeout: Duration::from_millis(500),
             leader_lease: Duration::from_millis(1200),
             request_timeout: Duration::from_secs(5),
-            notice_timeout: Duration::from_secs(1),
             retained_log_bytes: 128 << 20,
             max_log_bytes: 1 << 30,
             segment_bytes: 8 << 20,

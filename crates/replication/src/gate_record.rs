@@ -1,6 +1,5 @@
 //! What the boot gate keeps beside the log: the fences, whether the disk is known to lack data, the
-//! public key that owns the disk, the learners that it has removed, the history of its
-//! memberships, and whether it holds a fork.
+//! public key that owns the disk, and the proofs of stolen keys.
 //!
 //! Each file holds a version byte, one value, and their CRC-32.
 
@@ -17,15 +16,12 @@ use tokio::sync::SetOnce;
 
 use crate::log::LogIndex;
 use crate::membership::PublicKey;
-use crate::membership_history::MembershipHistory;
 use crate::revoked_keys::TheftProof;
 
 pub(crate) const GATE_FILE_NAME: &str = "gate";
 pub(crate) const KEY_FILE_NAME: &str = "key";
 pub(crate) const STOLEN_KEYS_FILE_NAME: &str = "stolen-keys";
 const FORK_FILE_NAME: &str = "fork";
-const LEARNERS_FILE_NAME: &str = "removed-learners";
-const HISTORY_FILE_NAME: &str = "memberships";
 /// Holds the next value until its rename. It is preallocated, so that a full disk can store a fence.
 pub(crate) const SPARE_FILE_NAME: &str = "spare";
 const SPARE_BYTES: usize = 4096;
@@ -57,19 +53,12 @@ pub(crate) struct Record {
     pub is_incomplete: bool,
 }
 
-/// The replica has led alone beside its cluster. A restore ends that, since it changes the incarnation.
-#[derive(BorshSerialize, BorshDeserialize)]
+/// Release 0.3.0 wrote it when the replica had led alone beside its cluster. A restore ends that.
+#[derive(BorshDeserialize)]
 pub(crate) struct ForkRecord {
     pub incarnation: u128,
     /// The peer that reported the cluster.
     pub peer_name: String,
-}
-
-/// The node ids that this replica has removed as the sole voter, and that have never been voters.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-struct RemovedLearners {
-    incarnation: u128,
-    node_ids: BTreeSet<u64>,
 }
 
 pub(crate) struct GateRecord {
@@ -85,8 +74,6 @@ pub(crate) struct GateRecord {
     /// A restore keeps them.
     theft_proofs: Mutex<Vec<TheftProof>>,
     fork_record: Option<ForkRecord>,
-    removed_learners: Mutex<RemovedLearners>,
-    membership_history: Mutex<MembershipHistory>,
     /// The first error that stops the replica.
     failure: SetOnce<String>,
 }
@@ -106,25 +93,13 @@ impl GateRecord {
                 read_value(&directory.join(STOLEN_KEYS_FILE_NAME))?.unwrap_or_default(),
             ),
             fork_record: read_value(&directory.join(FORK_FILE_NAME))?,
-            removed_learners: Mutex::new(
-                read_value(&directory.join(LEARNERS_FILE_NAME))?.unwrap_or_default(),
-            ),
-            membership_history: Mutex::new(
-                read_value(&directory.join(HISTORY_FILE_NAME))?.unwrap_or_default(),
-            ),
             failure: SetOnce::new(),
         })
     }
 
     /// Deletes the records in `directory`, even damaged ones, and opens it.
     pub fn reset(directory: &Path) -> io::Result<Self> {
-        for name in [
-            GATE_FILE_NAME,
-            KEY_FILE_NAME,
-            FORK_FILE_NAME,
-            LEARNERS_FILE_NAME,
-            HISTORY_FILE_NAME,
-        ] {
+        for name in [GATE_FILE_NAME, KEY_FILE_NAME, FORK_FILE_NAME] {
             match fs::remove_file(directory.join(name)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 result => result?,
@@ -191,50 +166,6 @@ impl GateRecord {
     /// Returns the record that was found at the start.
     pub fn get_fork_record(&self) -> Option<&ForkRecord> {
         self.fork_record.as_ref()
-    }
-
-    /// Blocks until `record` is durable.
-    pub fn write_fork_record(&self, record: &ForkRecord) -> io::Result<()> {
-        self.write_value(FORK_FILE_NAME, record)
-    }
-
-    pub fn get_removed_learner_ids(&self, incarnation: Option<u128>) -> BTreeSet<u64> {
-        let removed = self.removed_learners.lock();
-        match Some(removed.incarnation) == incarnation {
-            true => removed.node_ids.clone(),
-            false => BTreeSet::new(),
-        }
-    }
-
-    /// Blocks until the change is durable.
-    pub fn set_removed_learners(
-        &self,
-        incarnation: u128,
-        node_ids: BTreeSet<u64>,
-    ) -> io::Result<()> {
-        let removed = RemovedLearners {
-            incarnation,
-            node_ids,
-        };
-        self.write_value(LEARNERS_FILE_NAME, &removed)?;
-        *self.removed_learners.lock() = removed;
-        Ok(())
-    }
-
-    /// It may be ahead of the applied state, or lack its membership.
-    pub fn get_membership_history(&self) -> MembershipHistory {
-        self.membership_history.lock().clone()
-    }
-
-    /// Blocks. A write that fails before its rename leaves at most a gap, and the next one fills that.
-    pub fn update_membership_history(&self, update: impl FnOnce(&mut MembershipHistory)) {
-        let _writer = self.writer.lock();
-        let mut history = self.get_membership_history();
-        update(&mut history);
-        if let Err(error) = self.write_value(HISTORY_FILE_NAME, &history) {
-            tracing::error!(%error, "cannot record the memberships in the data directory");
-        }
-        *self.membership_history.lock() = history;
     }
 
     /// Nothing but probes passes between this replica and a fenced one. A fence applies only within

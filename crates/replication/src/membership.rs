@@ -96,46 +96,6 @@ impl Membership {
             && !(self.voter_sets.iter()).any(|voters| voters.contains(&node_id))
     }
 
-    /// Returns whether this membership has one voter, and `other` has promoted a node id that has only
-    /// been a learner here. `removed_learner_ids` are those of this membership's history.
-    ///
-    /// No voter becomes a learner again, and the promotions of a first voter set are committed even if
-    /// its own entry is not. So this log lacks a committed entry.
-    pub fn is_sole_voter_without_promotion(
-        &self,
-        removed_learner_ids: &BTreeSet<u64>,
-        other: &Self,
-    ) -> bool {
-        let mut promoted_ids = other.voter_sets.iter().take(1).flatten();
-        self.has_one_voter()
-            && promoted_ids.any(|id| self.is_learner(*id) || removed_learner_ids.contains(id))
-    }
-
-    /// Returns whether this membership has one voter, and has not assigned a node id that `other` has.
-    /// A sole voter commits every entry, so its log must then be a proper prefix of that of `other`.
-    ///
-    /// An addition by voters that this membership has removed does not count: it was never committed.
-    pub fn is_sole_voter_behind(&self, other: &Self) -> bool {
-        self.has_one_voter()
-            && self.next_node_id < other.next_node_id
-            && !self.supersedes_voters(other)
-    }
-
-    /// Returns whether this membership has assigned the ids of all voters of `other`, and has removed one.
-    pub fn supersedes_voters(&self, other: &Self) -> bool {
-        let voter_ids = || other.voter_sets.iter().flatten();
-        voter_ids().all(|node_id| *node_id < self.next_node_id)
-            && voter_ids().any(|node_id| !self.members.contains_key(node_id))
-    }
-
-    /// Returns whether one log can hold this membership after `earlier`. Node ids are never reused.
-    pub fn can_follow(&self, earlier: &Self) -> bool {
-        self.next_node_id >= earlier.next_node_id
-            && earlier.members.iter().all(|(node_id, peer)| {
-                (self.members.get(node_id)).is_none_or(|own| own.public_key == peer.public_key)
-            })
-    }
-
     /// A leaving voter may not campaign: a later sweep omits it, and would miss a vote that it holds.
     pub fn can_campaign(&self, node_id: u64) -> bool {
         self.voter_sets

@@ -14,7 +14,6 @@ use crate::headers::{HeaderExchange, HeaderTable};
 use crate::leader_report::LeaderReports;
 use crate::leader_router::LeaderRouter;
 use crate::membership_change::Preparations;
-use crate::notice::Notices;
 use crate::peer_table::PeerTable;
 use crate::probe::Prober;
 use crate::proposal_queue::Proposal;
@@ -25,7 +24,6 @@ use crate::server::{RaftServer, RequestServer};
 use crate::snapshot_transfer::SnapshotInstaller;
 use crate::status::StatusPublisher;
 use crate::storage::Storage;
-use crate::unadded_peers::VerifiedKeys;
 
 pub(crate) struct Node {
     pub config: ReplicaConfig,
@@ -36,8 +34,6 @@ pub(crate) struct Node {
     pub status: Arc<StatusPublisher>,
     pub failover: Arc<FailoverHandle>,
     pub prober: Arc<Prober>,
-    pub notices: Arc<Notices>,
-    pub verified_keys: Arc<VerifiedKeys>,
     pub leader_reports: Arc<LeaderReports>,
     pub proposals: Arc<ProposalBatcher>,
     pub barriers: Arc<ReadBarriers>,
@@ -80,8 +76,6 @@ impl Node {
         ));
         let declarations = Arc::new(Declarations::new(prober.clone(), config.witnesses.clone()));
         let cold_start = Arc::new(ColdStart::new(config.witnesses.clone()));
-        let notices = Arc::new(Notices::new(prober.clone(), status.subscribe()));
-        let verified_keys = Arc::<VerifiedKeys>::default();
         let leader_reports = Arc::new(LeaderReports {
             latest: watch::Sender::default(),
             peers: peers.clone(),
@@ -118,8 +112,6 @@ impl Node {
             status: status.clone(),
             declarations: declarations.clone(),
             cold_start: cold_start.clone(),
-            notices: notices.clone(),
-            notice_timeout: settings.notice_timeout,
         };
         let raft_server = RaftServer {
             raft: raft.clone(),
@@ -127,7 +119,6 @@ impl Node {
             prober: prober.clone(),
             failover: failover.clone(),
             proposals: proposals.clone(),
-            verified_keys: verified_keys.clone(),
             snapshot_installer: SnapshotInstaller::new(storage.clone(), peers.clone()),
             staged_batches: IncomingBatches::default(),
             max_log_bytes: settings.max_log_bytes,
@@ -138,7 +129,6 @@ impl Node {
             prober: prober.clone(),
             declarations,
             cold_start,
-            notices: notices.clone(),
             failover: failover.clone(),
             leader_reports: leader_reports.clone(),
             proposals: proposals.clone(),
@@ -155,8 +145,6 @@ impl Node {
             status,
             failover,
             prober,
-            notices,
-            verified_keys,
             leader_reports,
             proposals,
             barriers,

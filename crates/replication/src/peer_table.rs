@@ -12,13 +12,6 @@ use crate::config::{Peer, ReplicaConfig};
 use crate::membership::{Membership, PeerList, PublicKey};
 use crate::rpc::{PeerClient, PeerDialer};
 
-pub(crate) fn derive_notice_key(incarnation: u128) -> SigningKey {
-    let mut seed = [0; 32];
-    seed[..16].copy_from_slice(b"frostproof/notif");
-    seed[16..].copy_from_slice(&incarnation.to_le_bytes());
-    SigningKey::from_bytes(&seed)
-}
-
 /// Former replicas and backups yield this key too, so it grants no trust.
 pub(crate) fn derive_header_key(incarnation: u128) -> SigningKey {
     let mut seed = [0; 32];
@@ -54,8 +47,6 @@ pub(crate) struct PeerTable {
     pub header_key: OnceLock<PublicKey>,
     /// Supplies the keys until the log has them.
     pub initial_membership: Arc<Membership>,
-    /// The public key of membership notices. Set once the replica has an incarnation.
-    pub notice_key: OnceLock<PublicKey>,
     state: Mutex<State>,
 }
 
@@ -74,7 +65,6 @@ impl PeerTable {
             address_overrides: config.peer_addresses.clone(),
             header_key: OnceLock::new(),
             initial_membership: Arc::new(Membership::new(&config.peers, 0)),
-            notice_key: OnceLock::new(),
             state: Mutex::default(),
         }
     }
@@ -194,10 +184,6 @@ impl PeerTable {
 
     pub fn is_header_key(&self, key: &PublicKey) -> bool {
         self.header_key.get() == Some(key)
-    }
-
-    pub fn is_notice_key(&self, key: &PublicKey) -> bool {
-        self.notice_key.get() == Some(key)
     }
 
     /// Returns `None` for this replica.

@@ -46,16 +46,10 @@ pub(crate) async fn probe_periodically(
     raft: &OnceLock<Raft>,
 ) -> Error {
     let mut replaced_since = None;
-    let mut published_log_id = None;
     let mut published_term_id = None;
     loop {
         tokio::time::sleep(PROBE_INTERVAL).await;
         prober.update_peers();
-        let membership_log_id =
-            (prober.storage.get_committed_membership()).map(|(log_id, _)| log_id);
-        if std::mem::replace(&mut published_log_id, membership_log_id) != membership_log_id {
-            prober.publish_link_identity();
-        }
         let position = prober
             .storage
             .applier

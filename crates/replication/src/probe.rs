@@ -13,7 +13,7 @@ use crate::gate_record::Fences;
 use crate::headers::HeaderExchange;
 use crate::history::{HISTORY_VERSION, History};
 use crate::membership::PublicKey;
-use crate::peer_table::{PeerTable, derive_header_key, derive_notice_key};
+use crate::peer_table::{PeerTable, derive_header_key};
 use crate::rpc::messages::Histories;
 use crate::rpc::{DetailedProbe, LinkIdentity, PeerClient, ProbeResponse, Request, Response};
 use crate::storage::Storage;
@@ -65,7 +65,7 @@ impl Prober {
         let link_identity = identity.map(|identity| LinkIdentity {
             incarnation: identity.incarnation,
             own_fences,
-            membership_history: self.storage.get_membership_history(),
+            membership_history: Vec::new(),
             history: self.get_histories().committed,
         });
         self.peers.dialer.link_identity.send_replace(link_identity);
@@ -75,8 +75,6 @@ impl Prober {
                     .verifying_key()
                     .to_bytes()
             });
-            let signing_key = derive_notice_key(identity.incarnation);
-            let _ = (self.peers.notice_key).set(signing_key.verifying_key().to_bytes());
         }
     }
 
@@ -134,8 +132,11 @@ impl Prober {
 
     pub fn get_histories(&self) -> Histories {
         let mut committed = self.storage.applier.read_history(History::clone);
+        let is_sole_voter = self.is_sole_voter();
         let index = self.storage.log.lock_index();
-        if let Some((log_id, _)) = index.iter_previous_memberships().next_back() {
+        if is_sole_voter {
+            index.extend_history(&mut committed, u64::MAX);
+        } else if let Some((log_id, _)) = index.iter_previous_memberships().next_back() {
             index.extend_history(&mut committed, log_id.index + 1);
         }
         let mut logged = committed.clone();

@@ -16,7 +16,6 @@ use crate::history::History;
 use crate::membership::PeerList;
 use crate::membership_change::{MAX_QUEUED_PREPARATIONS, PreparationCall};
 use crate::node::Node;
-use crate::notice::{ReceivedNotices, query_notices};
 use crate::peer_table::PeerTable;
 use crate::proposal_queue::{MAX_QUEUED_PROPOSALS, Proposal, submit_proposal};
 use crate::read_barrier::{BarrierSender, MAX_QUEUED_BARRIERS};
@@ -26,8 +25,8 @@ use crate::status::StatusReader;
 use crate::storage::Storage;
 use crate::tasks::{NodeInputs, StopMode, run_tasks};
 use crate::{
-    Error, MAX_COMMAND_BYTES, MembershipNotice, Peer, PrepareError, ProposeError, ReadBarrierError,
-    ReplicaConfig, StateMachine, Status,
+    Error, MAX_COMMAND_BYTES, Peer, PrepareError, ProposeError, ReadBarrierError, ReplicaConfig,
+    StateMachine, Status,
 };
 
 /// One replica of the command log. Dropping the last clone stops it.
@@ -48,8 +47,6 @@ pub struct Replica {
     committed_peers: watch::Sender<Option<PeerList>>,
     preparations: mpsc::Sender<PreparationCall>,
     headers: Arc<HeaderTable>,
-    notice_payload: watch::Sender<Bytes>,
-    received_notices: watch::Receiver<ReceivedNotices>,
     /// Weak, so that a stopped replica's links end.
     peers: Weak<PeerTable>,
     /// Weak, so that a stopped replica's files are closed.
@@ -148,9 +145,7 @@ impl Replica {
         let listener = spawn_listener_with_acceptor(
             Identity::new(&node.config.signing_key),
             acceptor,
-            Arc::new(move |key| {
-                peers.is_authorized(key) || peers.is_notice_key(key) || peers.is_header_key(key)
-            }),
+            Arc::new(move |key| peers.is_authorized(key) || peers.is_header_key(key)),
             node.config.settings.build_link_options(),
             event_sender,
         )?;
@@ -170,8 +165,6 @@ impl Replica {
             committed_peers: node.peers.committed.clone(),
             preparations: preparation_sender,
             headers: node.headers.table.clone(),
-            notice_payload: node.notices.payload.clone(),
-            received_notices: node.notices.received.subscribe(),
             peers: Arc::downgrade(&node.peers),
             storage: Arc::downgrade(&node.storage),
         };
@@ -281,24 +274,6 @@ impl Replica {
             }
         });
         self.committed_peers.send_replace(Some(list));
-    }
-
-    /// Sends `payload` to the members that refuse this replica's key. A notice over 16 KiB is dropped.
-    pub fn set_notice_payload(&self, payload: Bytes) {
-        self.notice_payload.send_replace(payload);
-    }
-
-    /// Anyone who knows the incarnation can forge a notice.
-    pub fn watch_notices(&self) -> watch::Receiver<ReceivedNotices> {
-        self.received_notices.clone()
-    }
-
-    /// Asks each connected member whose key is not revoked, and returns the keys and notices of those that respond.
-    pub async fn query_notices(&self) -> Vec<([u8; 32], MembershipNotice)> {
-        match self.peers.upgrade() {
-            Some(peers) => query_notices(&peers).await,
-            None => Vec::new(),
-        }
     }
 
     /// Returns the committed history, and the index of its last entry that needs a witness. Returns

@@ -52,7 +52,7 @@ pub async fn restore(
 ) -> Result<(), Error> {
     config.validate()?;
     let log = open_log(config)?;
-    let applier = Applier::open(machine, None)?;
+    let applier = Applier::open(machine)?;
     let log_identity = log.lock_index().metadata.identity;
     let no_cluster = || Error::IdentityMismatch("it holds no cluster".to_owned());
     let old_identity = (applier.get_applied_state().map(|state| state.identity))

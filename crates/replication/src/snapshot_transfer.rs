@@ -13,8 +13,7 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 
 use crate::applier::{AppliedState, Applier, Raft};
 use crate::blocking::run_blocking;
-use crate::error::{CallError, CopyError, DIFFERENT_HISTORIES_CAUSE};
-use crate::membership_history::fetch_membership_history;
+use crate::error::{CallError, CopyError};
 use crate::peer_table::PeerTable;
 use crate::rpc::{PeerClient, PeerConnection, PeerDialer, Request, Response};
 use crate::state_machine::{SnapshotSink, SnapshotSource};
@@ -110,14 +109,6 @@ pub(crate) async fn download_snapshot(
         return Err(CallError::Failed("the snapshot belongs to another cluster".to_owned()).into());
     }
     let peer = &source.name;
-    // Fetched after the snapshot was opened, so that it covers all of it.
-    let source_history = fetch_membership_history(&client).await?;
-    let mut history = storage.get_membership_history();
-    if history.conflicts_with(&source_history) {
-        let cause = format!("refusing peer {peer}: {DIFFERENT_HISTORIES_CAUSE}");
-        return Err(CallError::Rejected(cause).into());
-    }
-    history.append_history(&source_history);
     tracing::info!(peer, index = state.log_id.index, "downloading a snapshot");
 
     let applier = storage.applier.clone();
@@ -147,12 +138,6 @@ pub(crate) async fn download_snapshot(
     }
     let (length, sink) = (transfer_result?, sink_result?);
     tracing::info!(peer, length, "downloaded a snapshot");
-    let gate = storage.gate.clone();
-    run_blocking(move || {
-        gate.update_membership_history(|stored| *stored = history);
-        Ok(())
-    })
-    .await?;
     Ok((state, sink))
 }
 

@@ -17,7 +17,6 @@ use crate::gate_record::{
 };
 use crate::log::{LogStore, Record};
 use crate::membership::{Membership, PublicKey};
-use crate::membership_history::{MembershipHistory, MembershipSpan};
 use crate::snapshot_space::SnapshotSpace;
 use crate::types::{
     Ballot, ClusterIdentity, CommandBatch, Entry, LogId, Payload, Vote, get_next_index,
@@ -188,7 +187,7 @@ impl Storage {
             result => result?,
         };
         log.retain_directory_lock(lock);
-        let applier = Applier::open(machine, Some(gate.clone()))?;
+        let applier = Applier::open(machine)?;
         log.set_applied_state(applier.watch_applied_state());
         Ok(Self {
             log,
@@ -277,45 +276,6 @@ impl Storage {
     pub fn get_membership(&self) -> Option<Arc<Membership>> {
         let retained = self.log.lock_index().get_last_membership();
         retained.or_else(|| Some(self.applier.get_applied_state()?.get_membership()?.1))
-    }
-
-    /// Returns the last membership entry that is known to be committed.
-    pub fn get_committed_membership(&self) -> Option<(LogId, Arc<Membership>)> {
-        let applied = (self.applier.get_applied_state()).and_then(|state| state.get_membership());
-        let retained = self
-            .log
-            .lock_index()
-            .iter_previous_memberships()
-            .next_back();
-        (applied.into_iter().chain(retained)).max_by_key(|(log_id, _)| *log_id)
-    }
-
-    /// Covers the entries that are known to be committed. After a crash, some are not applied yet.
-    pub fn get_membership_history(&self) -> MembershipHistory {
-        let (first_index, mut entries) = {
-            let index = self.log.lock_index();
-            (
-                index.get_first_index(),
-                Vec::from_iter(index.iter_previous_memberships()),
-            )
-        };
-        let applied = self.applier.get_applied_state();
-        let applied_end_index = get_next_index(applied.as_ref().map(|state| state.log_id));
-        // Only a log that continues the applied state holds all later memberships.
-        entries.retain(|(log_id, _)| (first_index..=log_id.index).contains(&applied_end_index));
-        entries.splice(0..0, applied.and_then(|state| state.get_membership()));
-        if entries.is_empty() {
-            return MembershipHistory::default();
-        }
-        let mut history = self.gate.get_membership_history();
-        for (position, (log_id, membership)) in entries.iter().enumerate() {
-            let end_index = match entries.get(position + 1) {
-                Some((next_log_id, _)) => next_log_id.index,
-                None => applied_end_index.max(log_id.index + 1),
-            };
-            history.push_span(MembershipSpan::new(*log_id, membership, end_index));
-        }
-        history
     }
 
     /// Fails while the disk has no room for further commands.

@@ -118,7 +118,7 @@ impl StoreBuilder<TypeConfig, LogStore, DownloadingApplier, TempDir> for Builder
     ) -> Result<(TempDir, LogStore, DownloadingApplier), StorageError<TypeConfig>> {
         let directory = TempDir::new().unwrap();
         let log = LogStore::open(directory.path(), 16 << 10).unwrap();
-        let applier = Applier::open(PositionMachine::default(), None).unwrap();
+        let applier = Applier::open(PositionMachine::default()).unwrap();
         let identity = ClusterIdentity {
             cluster_id: [0; 32],
             replica_count: 3,

@@ -20,7 +20,6 @@ use crate::proposal_queue::Proposal;
 use crate::raft_network::RaftNetwork;
 use crate::read_barrier::BarrierSender;
 use crate::revocation::exchange_reports;
-use crate::unadded_peers::verify_unadded_peers;
 use crate::{Error, GateState};
 
 pub(crate) enum StopMode {
@@ -80,10 +79,6 @@ pub(crate) async fn run_tasks(
     });
     spawn_task(&node, &mut tasks, |node| async move {
         node.leader_reports.broadcast_reports().await;
-        None
-    });
-    spawn_task(&node, &mut tasks, |node| async move {
-        tokio::join!(node.notices.send_notices(), node.notices.fetch_notices());
         None
     });
     spawn_task(&node, &mut tasks, |node| async move {
@@ -168,10 +163,8 @@ async fn run_raft(node: &Node) -> Result<(), Error> {
     };
     tokio::select! {
         error = failover.run() => Err(error),
-        error = node.notices.wait_for_rollback_notice() => Err(error),
-        never = verify_unadded_peers(&node.prober, &node.verified_keys) => match never {},
         never = begin_terms(raft, &node.storage.applier, node.status.subscribe(), node.config.witnesses.as_deref()) => match never {},
-        result = open_gate => result,
+        never = open_gate => match never {},
     }
 }
 

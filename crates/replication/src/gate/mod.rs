@@ -11,8 +11,8 @@
 //! - **G4.** Copy the log up to the highest reported log id.
 //! - **G5.** Instead of G1 and G2, have the leader commit a new entry, and use its ballot and log id.
 //! - **G6.** G1 may omit a replica that an operator has declared lost since this start.
-//! - **G7.** A replica that knows no peer waits for `notice_timeout`, and stays out after a notice of a
-//!   later membership. No rule can cover a notice that takes longer.
+//! - **G7.** After G1, stay out while a witness holds a checkpoint that the highest log lacks. Without
+//!   a running peer, first wait for the witnesses.
 
 mod cold_start;
 mod declaration;
@@ -27,19 +27,15 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::Instant;
-
 pub(crate) use self::cold_start::ColdStart;
 pub(crate) use self::declaration::Declarations;
-pub(crate) use self::history::{LogComparison, compare_logs, hash_entries};
+use self::new_entry::LeaderMismatch;
 pub(crate) use self::new_entry::commit_empty_entry;
 use self::plan::{RETRY_DELAY, RecoveryPlan};
 use self::sweep::{SweepError, sweep_twice};
 use crate::catch_up::copy_log;
 use crate::error::{CopyError, DIFFERENT_HISTORIES_CAUSE, Error};
-use crate::fork::find_recorded_fork;
 use crate::log::{LogStore, Record};
-use crate::notice::Notices;
 use crate::peer_table::PeerTable;
 use crate::probe::Prober;
 use crate::status::{GateState, StatusPublisher};
@@ -49,6 +45,8 @@ use crate::types::{Ballot, ClusterIdentity, Vote};
 /// Only an operator ends a mismatch or a full disk, and each attempt may add an entry to the leader's log.
 const BLOCKED_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+const FORK_CAUSE: &str = "this replica has led beside its cluster since a rollback; move its data directory aside or, if no such cluster exists, restore from it";
+
 pub(crate) struct BootGate {
     pub prober: Arc<Prober>,
     pub storage: Arc<Storage>,
@@ -56,22 +54,26 @@ pub(crate) struct BootGate {
     pub status: Arc<StatusPublisher>,
     pub declarations: Arc<Declarations>,
     pub cold_start: Arc<ColdStart>,
-    pub notices: Arc<Notices>,
-    pub notice_timeout: Duration,
 }
 
 impl BootGate {
     /// Returns the identity and this replica's node id, once it may take part in Raft.
     pub async fn pass_gate(&self) -> Result<(ClusterIdentity, usize), Error> {
-        if let Some(state) = find_recorded_fork(&self.prober) {
-            self.status.set_gate_state(state);
+        if let Some(record) = self.storage.gate.get_fork_record()
+            && Some(record.incarnation) == self.peers.dialer.get_incarnation()
+        {
+            self.status.set_gate_state(GateState::PeerMismatch {
+                peer: record.peer_name.clone(),
+                cause: FORK_CAUSE.to_owned(),
+            });
             return std::future::pending().await;
         }
         loop {
+            let leader_mismatch = LeaderMismatch::default();
             let plan = tokio::select! {
                 biased;
-                plan = self.plan_by_sweeps() => plan?,
-                plan = new_entry::plan_recovery(&self.prober) => plan?,
+                plan = self.plan_by_sweeps(&leader_mismatch) => plan?,
+                plan = new_entry::plan_recovery(&self.prober, &leader_mismatch) => plan?,
             };
             if self.recover_log(&plan).await? {
                 plan.assert_recovered(&self.storage.log);
@@ -88,21 +90,18 @@ impl BootGate {
     }
 
     /// Rules G1, G2 and G7. Waits for as long as a peer does not answer.
-    async fn plan_by_sweeps(&self) -> Result<RecoveryPlan, Error> {
-        let notice_deadline = Instant::now() + self.notice_timeout;
+    async fn plan_by_sweeps(
+        &self,
+        leader_mismatch: &LeaderMismatch,
+    ) -> Result<RecoveryPlan, Error> {
         let mut previous_state = GateState::Probing;
         loop {
             let state = match sweep_twice(&self.prober, &self.declarations, &self.cold_start).await
             {
-                Ok(plan) if plan.has_peers => return Ok(plan),
-                Ok(plan) => match self.notices.find_later_notice() {
-                    Some(notice) => GateState::PeerMismatch {
-                        cause: notice.describe_rollback(),
-                        peer: notice.sender_name,
-                    },
-                    None if Instant::now() < notice_deadline => GateState::Probing,
-                    None => return Ok(plan),
-                },
+                Ok(plan) => return Ok(plan),
+                Err(SweepError::Blocked(state @ GateState::WaitingForPeer { .. })) => {
+                    leader_mismatch.lock().clone().unwrap_or(state)
+                }
                 Err(SweepError::Blocked(state)) => state,
                 Err(SweepError::Fatal(error)) => return Err(error),
             };
@@ -125,16 +124,7 @@ impl BootGate {
         }
         let last_log_id = log.lock_index().get_last_log_id();
         if let Some((target, source)) = &plan.target {
-            if plan.is_target_new
-                && let Err(state) = history::compare_histories(&self.prober, source).await
-            {
-                self.status.set_gate_state(state);
-                tokio::time::sleep(BLOCKED_RETRY_DELAY).await;
-                return Ok(false);
-            }
-            let membership = plan.source_membership.as_deref();
-            let Ok(is_same) =
-                history::has_same_history(&self.prober, source, *target, membership).await
+            let Ok(is_same) = history::has_same_log_ids(&self.storage, source, *target).await
             else {
                 return Ok(false);
             };

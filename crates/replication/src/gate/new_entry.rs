@@ -10,13 +10,18 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
+use super::history::compare_histories;
 use super::plan::{RETRY_DELAY, RecoveryPlan};
 use crate::Error;
 use crate::applier::Raft;
 use crate::error::CallError;
 use crate::probe::Prober;
 use crate::rpc::{PeerClient, Request, Response};
+use crate::status::GateState;
 use crate::types::{CommandBatch, RaftData};
+
+/// Set while the last leader that was asked has another history.
+pub(super) type LeaderMismatch = parking_lot::Mutex<Option<GateState>>;
 
 pub(crate) async fn commit_empty_entry(raft: &Raft) -> Result<Response, CallError> {
     match raft
@@ -29,7 +34,10 @@ pub(crate) async fn commit_empty_entry(raft: &Raft) -> Result<Response, CallErro
 }
 
 /// Asks each peer at its own pace, so that a silent one delays no other.
-pub(super) async fn plan_recovery(prober: &Prober) -> Result<RecoveryPlan, Error> {
+pub(super) async fn plan_recovery(
+    prober: &Prober,
+    mismatch: &LeaderMismatch,
+) -> Result<RecoveryPlan, Error> {
     let mut calls = FuturesUnordered::new();
     let mut called_keys = BTreeSet::new();
     let mut retries = tokio::time::interval(RETRY_DELAY);
@@ -45,7 +53,7 @@ pub(super) async fn plan_recovery(prober: &Prober) -> Result<RecoveryPlan, Error
             _ = retries.tick() => {
                 for client in prober.peers.list_clients() {
                     if client.data.is_connected() && called_keys.insert(client.public_key) {
-                        calls.push(async move { (client.public_key, request_entry(prober, client).await) });
+                        calls.push(async move { (client.public_key, request_entry(prober, client, mismatch).await) });
                     }
                 }
             }
@@ -56,6 +64,7 @@ pub(super) async fn plan_recovery(prober: &Prober) -> Result<RecoveryPlan, Error
 async fn request_entry(
     prober: &Prober,
     client: Arc<PeerClient>,
+    mismatch: &LeaderMismatch,
 ) -> Result<Option<RecoveryPlan>, Error> {
     let Some(probe) = prober.probe_peer(&client).await? else {
         return Ok(None);
@@ -71,16 +80,19 @@ async fn request_entry(
         && membership.find_node_id(&client.public_key) == Some(vote.ballot.node_id);
     let is_member = prober.answer_probe().can_join(&probe.summary)
         && membership.find_node_id(&prober.peers.own_key).is_some();
-    if may_lead
-        && is_member
+    if !may_lead || !is_member {
+        return Ok(None);
+    }
+    let objection = compare_histories(prober, &client).await.err();
+    *mismatch.lock() =
+        (objection.clone()).filter(|state| matches!(state, GateState::PeerMismatch { .. }));
+    if objection.is_none()
         && let Ok(Response::Committed(log_id)) = client.call(Request::CommitEmptyEntry).await
     {
         return Ok(Some(RecoveryPlan {
             identity,
             ballot: Some(log_id.ballot),
-            source_membership: Some(membership.clone()),
             is_target_new: true,
-            has_peers: true,
             target: Some((log_id, client)),
         }));
     }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::log::LogStore;
-use crate::membership::Membership;
 use crate::rpc::PeerClient;
 use crate::types::{Ballot, ClusterIdentity, LogId};
 
@@ -17,11 +16,8 @@ pub(super) struct RecoveryPlan {
     pub ballot: Option<Ballot>,
     /// The log id to reach, and the peer that holds it.
     pub target: Option<(LogId, Arc<PeerClient>)>,
-    /// The last membership that the peer of `target` has reported.
-    pub source_membership: Option<Arc<Membership>>,
     /// The target was committed after this start (G5), so no entry on this disk may follow it.
     pub is_target_new: bool,
-    pub has_peers: bool,
 }
 
 impl RecoveryPlan {

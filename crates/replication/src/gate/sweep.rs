@@ -6,7 +6,6 @@ use super::cold_start::ColdStart;
 use super::declaration::Declarations;
 use super::history::compare_histories;
 use super::plan::RecoveryPlan;
-use crate::fork::{fetch_removed_learner_ids, get_removed_learner_ids};
 use crate::membership::{Membership, PublicKey};
 use crate::probe::Prober;
 use crate::revocation::fetch_report;
@@ -38,7 +37,6 @@ pub(super) async fn sweep_twice(
         return Err(SweepError::Blocked(GateState::Probing));
     }
     let identity = sweep.find_identity(prober)?;
-    sweep.check_highest_logs(prober).await?;
     let ballot = sweep
         .find_highest_ballot()
         .max(declarations.get_min_ballot());
@@ -48,10 +46,8 @@ pub(super) async fn sweep_twice(
         identity,
         ballot,
         is_target_new: false,
-        has_peers: !sweep.peers.is_empty(),
         target: source
             .and_then(|(client, probe)| Some((probe.summary.last_log_id?, client.clone()))),
-        source_membership: source.and_then(|(_, probe)| probe.membership.clone()),
     })
 }
 
@@ -148,44 +144,6 @@ impl Sweep {
         let is_non_member = (self.find_membership())
             .is_some_and(|membership| membership.find_node_id(&prober.peers.own_key).is_none());
         cold_start.check_history(&history, has_running_peer || is_non_member)
-    }
-
-    /// Fails if a highest log is that of a [fork](crate::fork), which G4 would copy or keep.
-    async fn check_highest_logs(&self, prober: &Prober) -> Result<(), SweepError> {
-        let own_name = &prober.peers.own_name;
-        let probes = (self.peers.iter())
-            .map(|(client, probe)| (&client.name, Some(client), probe))
-            .chain([(own_name, None, &self.own)]);
-        let mut logs = Vec::new();
-        for (name, client, probe) in probes {
-            if let Some(membership) = &probe.membership {
-                logs.push((name, client, probe.summary.last_log_id, membership));
-            }
-        }
-        let highest = (self.iter_probes().map(|probe| probe.summary.last_log_id)).max();
-        for &(name, client, last_log_id, membership) in &logs {
-            if Some(last_log_id) != highest || !membership.has_one_voter() {
-                continue;
-            }
-            let removed_ids = match client {
-                Some(client) => fetch_removed_learner_ids(client).await.ok_or_else(|| {
-                    SweepError::Blocked(GateState::WaitingForPeer { peer: name.clone() })
-                })?,
-                None => get_removed_learner_ids(prober),
-            };
-            if let Some(&(other_name, ..)) = logs.iter().find(|(.., other)| {
-                membership.is_sole_voter_behind(other)
-                    || membership.is_sole_voter_without_promotion(&removed_ids, other)
-            }) {
-                return Err(SweepError::Blocked(GateState::PeerMismatch {
-                    peer: String::clone(if name == own_name { other_name } else { name }),
-                    cause: format!(
-                        "{name} and {other_name} have committed different histories: {name} has led alone without the replicas that the log of {other_name} adds, as after a rollback; to continue that log, move aside the data directory of {name}"
-                    ),
-                }));
-            }
-        }
-        Ok(())
     }
 
     /// Returns the membership of the highest log, if it has keys.

@@ -7,6 +7,7 @@ mod preparation;
 mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
+use std::convert::Infallible;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
@@ -18,16 +19,13 @@ use self::planner::{Observation, Step};
 pub(crate) use self::preparation::{MAX_QUEUED_PREPARATIONS, PreparationCall, Preparations};
 use crate::applier::Raft;
 use crate::config::Peer;
-use crate::error::Error;
 use crate::failover::{FailoverHandle, HandoverCause, HandoverPriority};
-use crate::fork::{check_unadded_peers, record_removed_learners};
 use crate::history::History;
-use crate::membership::{Membership, PeerList, PublicKey, RaftMembership};
+use crate::membership::{Membership, PeerList, RaftMembership};
 use crate::probe::Prober;
 use crate::rpc::PeerConnection;
 use crate::status::StatusPublisher;
 use crate::types::TypeConfig;
-use crate::unadded_peers::list_addable_keys;
 use crate::witnesses::Witnesses;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -69,10 +67,9 @@ impl<'a> MembershipDriver<'a> {
         }
     }
 
-    /// Returns only on failure.
-    pub async fn run(mut self) -> Result<(), Error> {
+    pub async fn run(mut self) -> Infallible {
         loop {
-            while self.take_step().await? {}
+            while self.take_step().await {}
             if self.committed_end_indexes.len() == MAX_LAG_CHECK_COUNT {
                 self.committed_end_indexes.pop_front();
             }
@@ -83,13 +80,9 @@ impl<'a> MembershipDriver<'a> {
     }
 
     /// Returns whether it has committed a membership entry.
-    async fn take_step(&mut self) -> Result<bool, Error> {
+    async fn take_step(&mut self) -> bool {
         let peers = &self.prober.peers;
         let is_leading = self.status.borrow().leading_term.is_some();
-        let addable_keys = match self.prober.is_sole_voter() {
-            true => check_unadded_peers(self.prober).await?,
-            false => list_addable_keys(self.prober, is_leading).await?,
-        };
         let committed = peers.committed.borrow().clone();
         let committed_serial = committed.as_ref().map_or(0, |list| list.serial);
         let preparation = (self.preparations).update_preparation(Instant::now(), committed_serial);
@@ -98,13 +91,13 @@ impl<'a> MembershipDriver<'a> {
         peers.set_prepared_peers(prepared.clone());
         if !is_leading {
             self.address_checks.clear();
-            return Ok(false);
+            return false;
         }
         let metrics = self.raft.metrics().borrow_watched().clone();
         let membership = Membership::from(metrics.membership_config.membership());
         if !membership.has_keys() {
             let step = Step::SetMembers(Membership::clone(&peers.initial_membership));
-            return Ok(self.perform_step(&metrics, step).await);
+            return self.perform_step(&metrics, step).await;
         }
         // Without a list, a leader only completes the change of an earlier one, and prepares the first list.
         let committed = match committed {
@@ -112,18 +105,17 @@ impl<'a> MembershipDriver<'a> {
             None if membership.voter_sets.len() > 1 || preparation.is_some() => {
                 membership.list_voters()
             }
-            None => return Ok(false),
+            None => return false,
         };
         self.update_address_checks(&membership, &committed, &prepared);
-        let observation =
-            self.observe_members(&metrics, membership, committed, prepared, addable_keys);
+        let observation = self.observe_members(&metrics, membership, committed, prepared);
         if let Some(preparation) = preparation {
             (preparation.verdict).send_modify(|verdict| *verdict = observation.check_preparation());
         }
-        Ok(match observation.plan_step() {
+        match observation.plan_step() {
             Some(step) => self.perform_step(&metrics, step).await,
             None => false,
-        })
+        }
     }
 
     /// Dials the prepared addresses that the committed list lacks, and the committed ones that the log lacks.
@@ -159,7 +151,6 @@ impl<'a> MembershipDriver<'a> {
         membership: Membership,
         committed: PeerList,
         prepared: Vec<Peer>,
-        addable_keys: Vec<PublicKey>,
     ) -> Observation {
         // A replica whose disk is full, or that has just stopped, lacks the last membership entry.
         let min_end_index = (*self.committed_end_indexes.front().unwrap_or(&u64::MAX))
@@ -209,7 +200,13 @@ impl<'a> MembershipDriver<'a> {
             leader_id: metrics.id,
             committed,
             prepared,
-            addable_keys: addable_keys.into_iter().collect(),
+            addable_keys: (self.prober.peers.list_clients().iter())
+                .filter(|client| {
+                    client.data.is_connected()
+                        && membership.find_node_id(&client.public_key).is_none()
+                })
+                .map(|client| client.public_key)
+                .collect(),
             answered_peers: (self.address_checks.iter())
                 .filter(|(_, connection)| connection.is_connected())
                 .map(|(peer, _)| peer.clone())
@@ -233,11 +230,6 @@ impl<'a> MembershipDriver<'a> {
                 return false;
             }
         };
-        let previous = Membership::from(metrics.membership_config.membership());
-        if let Err(error) = record_removed_learners(self.prober, &previous, next).await {
-            tracing::warn!(%error, "cannot record the removed learners, so the membership stays unchanged");
-            return false;
-        }
         let preconditions = [Precondition::LastMembershipLogId {
             last_membership_log_id: *metrics.membership_config.log_id(),
         }];

@@ -118,6 +118,18 @@ fn prepared_key_is_a_learner_until_its_list_is_committed() {
 }
 
 #[test]
+fn promotion_waits_for_the_witnesses_and_a_removal_does_not() {
+    let mut leader = Leader::new(&[0, 1, 2, 9]);
+    leader.observation.awaits_witnesses = true;
+    leader.commit_list(&[0, 1]);
+    assert_eq!(leader.take_steps().last().unwrap(), "[{0, 1}]");
+    leader.commit_list(&[0, 1, 9]);
+    assert_eq!(leader.take_steps(), ["[{0, 1}]"]);
+    leader.observation.awaits_witnesses = false;
+    assert_eq!(leader.take_steps(), ["[{0, 1}, {0, 1, 3}]", "[{0, 1, 3}]"]);
+}
+
+#[test]
 fn refused_list_adds_no_learner() {
     let mut leader = Leader::new(&[0, 1, 8]);
     assert_not_ready(

@@ -76,7 +76,6 @@ fn needs_same_incarnation(request: &Request) -> bool {
             | Request::GetRevocations
             | Request::GetHeaders
             | Request::Headers(_)
-            | Request::GetRemovedLearners
     )
 }
 

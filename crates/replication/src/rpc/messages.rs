@@ -13,8 +13,6 @@ use crate::gate_record::{Fences, Record};
 use crate::heartbeat::Heartbeat;
 use crate::history::History;
 use crate::membership::{Membership, PeerList};
-use crate::membership_history::MembershipHistory;
-use crate::notice::MembershipNotice;
 use crate::revoked_keys::RevocationReport;
 use crate::types::{ClusterIdentity, CommandBatch, Entry, LogId, Vote};
 
@@ -89,14 +87,13 @@ pub(crate) enum Request {
     ReportRevocations(RevocationReport),
     /// Answered by `Revocations`, also while the boot gate is closed.
     GetRevocations,
-    /// Answered by `RemovedLearners`, also while the boot gate is closed.
+    /// Only release 0.3.0 sends this and the next three. Answered by `RemovedLearners`.
     GetRemovedLearners,
-    /// Asks for a hash of the retained entries from `first_index` to `target`.
-    /// Answered by `EntryHash`, also while the boot gate is closed.
+    /// Answered by `EntryHash`.
     HashEntries { first_index: u64, target: LogId },
-    /// Answered by `Notice`.
+    /// Rejected.
     GetNotice,
-    /// Answered by `MembershipHistory`, also while the boot gate is closed.
+    /// Answered by `MembershipHistory`.
     GetMembershipHistory,
     /// Answered by `Value`. From feature version 4.
     ReadValue(Bytes),
@@ -123,13 +120,16 @@ pub(crate) struct SignedHeaders {
     pub theft_proofs: Vec<Bytes>,
 }
 
+/// Ranges of log indexes, each with a hash.
+pub(crate) type MembershipHistory = Vec<(u64, u64, [u8; 32])>;
+
 /// What a listener compares with its own state before each request of the link.
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LinkIdentity {
     pub incarnation: u128,
     /// The sender's fences against its own key, which tell it from a lost machine with that key.
     pub own_fences: Fences,
-    /// Sent again after the commit of a membership.
+    /// Only release 0.3.0 fills or reads it.
     pub membership_history: MembershipHistory,
     /// The committed history, for `AnnounceHistory`.
     #[borsh(skip)]
@@ -195,7 +195,8 @@ pub(crate) enum Response {
     Revocations(RevocationReport),
     RemovedLearners(BTreeSet<u64>),
     EntryHash(EntryHash),
-    Notice(MembershipNotice),
+    /// Never sent. It keeps the indexes of the later variants.
+    Notice,
     MembershipHistory(MembershipHistory),
     Value(Option<Bytes>),
     Prepared(Result<(), PrepareError>),
@@ -264,15 +265,10 @@ pub(crate) enum FetchResponse {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
 pub(crate) enum EntryHash {
-    /// SHA-256 of the encoded entries from `first_index` to the target.
-    Sha256 {
-        first_index: u64,
-        hash: [u8; 32],
-    },
-    /// The target is only in the snapshot.
-    Purged,
-    TargetMissing,
+    /// Leaves nothing to compare.
+    Purged = 1,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -18,20 +18,21 @@ pub(crate) use self::raft_server::RaftServer;
 use self::session::Session;
 use crate::error::{CallError, CopyError, Error};
 use crate::failover::FailoverHandle;
-use crate::gate::{self, ColdStart, Declarations};
+use crate::gate::{ColdStart, Declarations};
 use crate::headers::HeaderExchange;
 use crate::leader_report::LeaderReports;
 use crate::membership_change::Preparations;
-use crate::notice::Notices;
 use crate::peer_table::PeerTable;
 use crate::probe::Prober;
 use crate::proposals::ProposalBatcher;
 use crate::read_barrier::ReadBarriers;
 use crate::rpc::large_frames::{decode_large_request, encode_any_frame, is_large_request};
-use crate::rpc::messages::{NOTIFICATION_ID, decode_frame, encode_announcements, encode_frame};
+use crate::rpc::messages::{
+    EntryHash, NOTIFICATION_ID, decode_frame, encode_announcements, encode_frame,
+};
 use crate::rpc::{OperatorRequest, Request, Response};
 use crate::storage::Storage;
-use crate::{catch_up, fork, repair, revocation};
+use crate::{catch_up, repair, revocation};
 
 pub(crate) const MAX_REQUESTS_IN_FLIGHT: usize = 4096;
 
@@ -41,7 +42,6 @@ pub(crate) struct RequestServer {
     pub prober: Arc<Prober>,
     pub declarations: Arc<Declarations>,
     pub cold_start: Arc<ColdStart>,
-    pub notices: Arc<Notices>,
     pub failover: Arc<FailoverHandle>,
     pub leader_reports: Arc<LeaderReports>,
     pub proposals: Arc<ProposalBatcher>,
@@ -85,9 +85,6 @@ impl RequestServer {
                     };
                     let peer_key = session.link.get_peer_key();
                     if !self.peers.is_authorized(&peer_key) {
-                        if self.peers.is_notice_key(&peer_key) {
-                            self.notices.receive_notice(&frame);
-                        }
                         if self.peers.is_header_key(&peer_key) && header_receipt.is_terminated() {
                             header_receipt.set(self.headers.receive_frame(frame).fuse());
                         }
@@ -175,12 +172,9 @@ impl RequestServer {
                 self.headers.receive_headers(headers).await;
                 return Ok(());
             }
-            Request::GetRemovedLearners => Ok(Response::RemovedLearners(
-                fork::get_removed_learner_ids(&self.prober),
-            )),
-            Request::GetMembershipHistory => Ok(Response::MembershipHistory(
-                self.storage.get_membership_history(),
-            )),
+            // Release 0.3.0 waits for these answers, and concludes nothing from empty ones.
+            Request::GetRemovedLearners => Ok(Response::RemovedLearners(Default::default())),
+            Request::GetMembershipHistory => Ok(Response::MembershipHistory(Vec::new())),
             Request::Operator(request) if peer_key == self.peers.own_key => {
                 Box::pin(self.answer_operator(request))
                     .await
@@ -201,13 +195,7 @@ impl RequestServer {
             } => Ok(Response::Fetch(
                 catch_up::answer_fetch(&self.storage, first_index, target).await?,
             )),
-            Request::HashEntries {
-                first_index,
-                target,
-            } => Ok(Response::EntryHash(
-                Box::pin(gate::hash_entries(&self.storage.log, first_index, target)).await?,
-            )),
-            Request::GetNotice => Ok(Response::Notice(self.notices.build_notice())),
+            Request::HashEntries { .. } => Ok(Response::EntryHash(EntryHash::Purged)),
             Request::ReadValue(key) => repair::answer_read(&self.storage.applier, key).await,
             Request::PrepareMembers(list) => {
                 Box::pin(self.preparations.prepare_locally(peer_key, list))

@@ -16,7 +16,6 @@ use crate::rpc::{Append, IncomingBatches, RESPONSE_TIMEOUT, Request, Response};
 use crate::snapshot_transfer::SnapshotInstaller;
 use crate::storage::Storage;
 use crate::types::{Entry, TypeConfig};
-use crate::unadded_peers::VerifiedKeys;
 use crate::{gate, read_barrier};
 
 pub(crate) struct RaftServer {
@@ -25,7 +24,6 @@ pub(crate) struct RaftServer {
     pub prober: Arc<Prober>,
     pub failover: Arc<FailoverHandle>,
     pub proposals: Arc<ProposalBatcher>,
-    pub verified_keys: Arc<VerifiedKeys>,
     pub snapshot_installer: SnapshotInstaller,
     pub staged_batches: IncomingBatches,
     pub max_log_bytes: u64,
@@ -48,18 +46,13 @@ impl RaftServer {
         Ok(result.map_err(CallError::from_failure)??)
     }
 
+    /// A follower may have missed the sender's addition, but a sole voter cannot have.
     fn check_sender(&self, sender_key: &PublicKey) -> Result<(), CallError> {
-        let cause = if self.prober.peers.find_node_id(sender_key).is_some() {
-            return Ok(());
-        } else if self.prober.is_sole_voter() {
-            // A fork would take the entries and votes of its cluster for its own.
-            "this sole voter has not added the sender"
-        } else if !self.verified_keys.lock().contains(sender_key) {
-            "the sender is no member, and its log is not known to hold this replica's applied entries"
-        } else {
-            return Ok(());
-        };
-        Err(CallError::Rejected(cause.to_owned()))
+        if self.prober.peers.find_node_id(sender_key).is_none() && self.prober.is_sole_voter() {
+            let cause = "this sole voter has not added the sender";
+            return Err(CallError::Rejected(cause.to_owned()));
+        }
+        Ok(())
     }
 
     async fn handle_raft_request(

@@ -7,27 +7,15 @@ use parking_lot::Mutex;
 
 use crate::error::{CallError, DIFFERENT_HISTORIES_CAUSE};
 use crate::history::History;
-use crate::membership_history::MembershipHistory;
 use crate::probe::Prober;
 use crate::rpc::{LinkIdentity, Request};
 use crate::snapshot_transfer::SnapshotExport;
-use crate::types::LogId;
 
 pub(super) struct Session {
     pub link: Link,
     pub snapshot: SnapshotExport,
     sender_identity: Mutex<Option<LinkIdentity>>,
     sender_history: Mutex<History>,
-    /// Cleared when `sender_identity` changes.
-    history_check: Mutex<Option<HistoryCheck>>,
-}
-
-/// The result of comparing the sender's membership history with this replica's.
-#[derive(Clone, Copy)]
-struct HistoryCheck {
-    /// Of this replica's last committed membership at that time.
-    membership_log_id: Option<LogId>,
-    has_conflict: bool,
 }
 
 impl Session {
@@ -37,13 +25,11 @@ impl Session {
             snapshot: SnapshotExport::default(),
             sender_identity: Mutex::default(),
             sender_history: Mutex::default(),
-            history_check: Mutex::default(),
         }
     }
 
     pub fn set_sender_identity(&self, identity: LinkIdentity) {
         *self.sender_identity.lock() = Some(identity);
-        *self.history_check.lock() = None;
     }
 
     pub fn set_sender_history(&self, prober: &Prober, history: History) {
@@ -65,28 +51,6 @@ impl Session {
         self.link.close();
     }
 
-    fn has_history_conflict(&self, prober: &Prober, sender_history: &MembershipHistory) -> bool {
-        let membership_log_id =
-            (prober.storage.get_committed_membership()).map(|(log_id, _)| log_id);
-        let mut last_check = self.history_check.lock();
-        if let Some(check) = last_check.filter(|check| check.membership_log_id == membership_log_id)
-        {
-            return check.has_conflict;
-        }
-        let has_conflict = prober
-            .storage
-            .get_membership_history()
-            .conflicts_with(sender_history);
-        if has_conflict && let Some(peer) = prober.peers.find_client(&self.link.get_peer_key()) {
-            tracing::error!("refusing peer {}: {DIFFERENT_HISTORIES_CAUSE}", peer.name);
-        }
-        *last_check = Some(HistoryCheck {
-            membership_log_id,
-            has_conflict,
-        });
-        has_conflict
-    }
-
     /// Fails unless the sender shares this replica's incarnation and history, and was not declared lost.
     pub fn check_sender(&self, prober: &Prober, request: &Request) -> Result<(), CallError> {
         let reject = |cause: &str| Err(CallError::Rejected(cause.to_owned()));
@@ -97,10 +61,7 @@ impl Session {
             Some(identity) if own_incarnation.is_some_and(|own| own != identity.incarnation) => {
                 return reject("the sender was restored or initialized separately");
             }
-            Some(identity)
-                if self.has_other_history(prober)
-                    || self.has_history_conflict(prober, &identity.membership_history) =>
-            {
+            Some(_) if self.has_other_history(prober) => {
                 return reject(DIFFERENT_HISTORIES_CAUSE);
             }
             Some(LinkIdentity {

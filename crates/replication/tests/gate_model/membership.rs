@@ -77,7 +77,7 @@ fn adding_a_learner_in_a_separate_entry_loses_nothing_in_longer_histories() {
     }
 }
 
-/// It is also the run of a first replica whose list is rolled back, and that receives no notice.
+/// It is also the run of a first replica whose list is rolled back, and that has no witness.
 #[test]
 fn sole_voter_that_omits_unadded_replicas_loses_an_entry() {
     let build_sole_voter_model = |omit_rule| GateModel {

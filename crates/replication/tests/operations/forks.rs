@@ -1,13 +1,18 @@
 //! Replicas that are rolled back to before their cluster grew.
 
 use std::fs;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use frostproof_replication::{GateState, ReplicaConfig, SnapshotSource, StateMachine, restore};
+use frostproof_replication::{
+    GateState, History, LogPosition, OperatorClient, ReplicaConfig, SnapshotSource, StateMachine,
+    WitnessObjection, Witnesses, restore,
+};
 use futures::FutureExt;
+use parking_lot::Mutex;
 
-use crate::cluster::{Cluster, limit_duration, wait_until};
+use crate::cluster::{Cluster, wait_until};
 use crate::deployment::{Deployment, has_mismatch};
 use crate::support::{TestMachine, build_command, get_node_directory};
 
@@ -31,46 +36,104 @@ async fn roll_back_to_a_single_replica() -> (Cluster, ReplicaConfig) {
     (cluster, latest_config)
 }
 
+/// Holds the checkpoint that the test has stored.
+#[derive(Debug, Default)]
+struct TestWitness(Mutex<Option<LogPosition>>);
+
+impl Witnesses for TestWitness {
+    fn check_cold_start(&self, history: &History) -> Result<(), WitnessObjection> {
+        match *self.0.lock() {
+            None => Err(WitnessObjection::Waiting("no report".to_owned())),
+            Some(stored) if history.contains_position(stored.term_id, stored.index) => Ok(()),
+            Some(_) => Err(WitnessObjection::RolledBack(
+                "a later checkpoint".to_owned(),
+            )),
+        }
+    }
+
+    fn get_reported_incarnation(&self) -> Result<u64, String> {
+        Ok(0)
+    }
+
+    fn has_member_checkpoints(&self) -> bool {
+        false
+    }
+
+    fn is_witnessed(&self, _: &History, index: u64) -> bool {
+        self.0.lock().is_some_and(|stored| stored.index >= index)
+    }
+}
+
 #[tokio::test]
-async fn replica_that_is_rolled_back_to_a_single_one_waits_for_the_later_list() {
-    let (mut cluster, latest_config) = roll_back_to_a_single_replica().await;
-    // The notice must arrive in time on any machine.
-    cluster.configs[0].settings.notice_timeout = Duration::from_secs(600);
+async fn replica_that_is_rolled_back_to_a_single_one_stays_out_until_it_has_the_later_list() {
+    let mut deployment = Deployment::launch(3, &[0]).await;
+    let (witness, cluster) = (Arc::<TestWitness>::default(), &mut deployment.cluster);
+    cluster.shut_down_node(0).await;
+    cluster.back_up_disk(0);
+    cluster.configs[0].witnesses = Some(witness.clone());
+    let old_config = cluster.configs[0].clone();
     cluster.start_node(0).await;
-    cluster
-        .wait_for_gate(0, |gate| *gate != GateState::Probing)
-        .await;
+    (cluster.wait_for_gate(0, |gate| {
+        matches!(gate, GateState::WaitingForWitnesses { .. })
+    }))
+    .await;
+    let operator = OperatorClient::connect(&old_config.signing_key, old_config.listen).await;
+    operator.unwrap().skip_witnesses().await.unwrap();
+    cluster.wait_for_gate(0, GateState::is_open).await;
+
+    for index in [1, 2] {
+        deployment.start_with_next_list(index, &[0, 1, 2]).await;
+    }
+    deployment.prepare_peers(0, &[0, 1, 2]).await.unwrap();
+    deployment.commit_serial(&[0, 1, 2], &[0, 1, 2]).await;
+    let cluster = &deployment.cluster;
+    let (history, _) = cluster.get_replica(0).get_history().unwrap();
+    *witness.0.lock() = history.get_last_position();
+    deployment.start_voters(&[0, 1, 2]).await;
+    let cluster = &mut deployment.cluster;
+    cluster.commit_commands(0, 5, 100).await;
+    cluster.crash_node(0).await;
+    cluster.restore_disk(0);
+    let latest_config = std::mem::replace(&mut cluster.configs[0], old_config);
+    cluster.start_node(0).await;
+    (cluster.wait_for_gate(0, |gate| *gate != GateState::Probing)).await;
     let gate = cluster.get_status(0).gate;
-    assert!(has_mismatch(&gate, "out of date"), "{gate}");
+    assert!(matches!(gate, GateState::RolledBack { .. }), "{gate}");
 
     (cluster.get_replica(0)).set_peers(latest_config.peers_serial, latest_config.peers);
     cluster.wait_for_gate(0, GateState::is_open).await;
     cluster.assert_nothing_lost().await;
 }
 
-/// Returns once the rolled-back replica leads alone while its peers are down.
+#[tokio::test]
+async fn fork_that_release_0_3_has_recorded_stays_out_until_a_restore() {
+    let mut cluster = Cluster::launch(1).await;
+    let machine = cluster.get_machine(0).clone();
+    cluster.crash_node(0).await;
+    // The incarnation id follows a version byte, the cluster id and the replica count.
+    let metadata = machine.get_applied_position().unwrap().unwrap().metadata;
+    let incarnation: [u8; 16] = metadata[37..53].try_into().unwrap();
+    let mut record = borsh::to_vec(&(1_u8, incarnation, "peer")).unwrap();
+    record.extend(crc32fast::hash(&record).to_le_bytes());
+    fs::write(cluster.configs[0].data_dir.join("fork"), record).unwrap();
+    cluster.start_node(0).await;
+    assert_refused(&cluster, 0, "has led beside its cluster").await;
+
+    cluster.crash_node(0).await;
+    let config = &cluster.configs[0];
+    let machine = TestMachine::open(get_node_directory(config));
+    restore(config, machine, 0, Vec::new).await.unwrap();
+    cluster.start_node(0).await;
+    cluster.wait_for_gate(0, GateState::is_open).await;
+}
+
+/// Without a witness, it returns once the rolled-back replica leads alone while its peers are down.
 async fn fork_single_replica() -> (Cluster, ReplicaConfig) {
     let (mut cluster, latest_config) = roll_back_to_a_single_replica().await;
     cluster.crash_all().await;
     cluster.start_node(0).await;
     cluster.wait_for_gate(0, GateState::is_open).await;
     (cluster, latest_config)
-}
-
-#[tokio::test]
-async fn forked_single_replica_stops_at_a_notice_and_does_not_rejoin() {
-    let (mut cluster, latest_config) = fork_single_replica().await;
-    // This entry has the log id of another command in the peers' logs.
-    cluster.commit_commands(0, 1, 100).await;
-    cluster.start_node(1).await;
-    let error = limit_duration("failure", cluster.get_replica(0).wait_for_failure()).await;
-    assert!(error.to_string().contains("has led alone"), "{error}");
-
-    cluster.crash_node(0).await;
-    cluster.configs[0] = latest_config;
-    cluster.start_node(2).await;
-    cluster.start_node(0).await;
-    assert_refused(&cluster, 0, "has led alone").await;
 }
 
 async fn assert_refused(cluster: &Cluster, index: usize, expected_cause: &str) {
@@ -96,6 +159,37 @@ async fn commit_forked_commands(cluster: &Cluster, count: usize, length: usize) 
     }
 }
 
+/// Returns once the applied membership of the replica at `index` has the keys of the first machines.
+async fn wait_for_member_count(cluster: &Cluster, index: usize, member_count: usize) {
+    wait_until("the added members", || {
+        let position = cluster
+            .get_machine(index)
+            .get_applied_position()
+            .unwrap()
+            .unwrap();
+        (cluster.configs[..member_count].iter()).all(|config| {
+            let key = config.signing_key.verifying_key();
+            memchr::memmem::find(&position.metadata, key.as_bytes()).is_some()
+        })
+    })
+    .await;
+}
+
+/// The cluster's last command was committed after the fork.
+fn assert_histories_apart(cluster: &Cluster, fork_indexes: &[usize], other_indexes: &[usize]) {
+    let last_id = cluster.history.get_acknowledged_count() as u64 - 1;
+    for (indexes, foreign_id) in [(fork_indexes, last_id), (other_indexes, 1 << 40)] {
+        for &index in indexes {
+            let applied = (cluster.get_machine(index).state.lock()).get_sequence_numbers();
+            assert!(!applied.contains_key(&foreign_id), "replica {index}");
+            assert_eq!(
+                cluster.get_replica(index).wait_for_failure().now_or_never(),
+                None
+            );
+        }
+    }
+}
+
 async fn discard_fork(mut cluster: Cluster, latest_config: ReplicaConfig) {
     cluster.crash_node(0).await;
     cluster.erase_disk(0);
@@ -105,24 +199,7 @@ async fn discard_fork(mut cluster: Cluster, latest_config: ReplicaConfig) {
 }
 
 #[tokio::test]
-async fn fork_that_stopped_at_a_notice_does_not_lead_again_until_a_restore() {
-    let (mut cluster, _) = fork_single_replica().await;
-    cluster.start_node(1).await;
-    limit_duration("failure", cluster.get_replica(0).wait_for_failure()).await;
-    cluster.crash_all().await;
-    cluster.start_node(0).await;
-    assert_refused(&cluster, 0, "has led alone").await;
-
-    cluster.crash_node(0).await;
-    let config = &cluster.configs[0];
-    let machine = TestMachine::open(get_node_directory(config));
-    restore(config, machine, 0, Vec::new).await.unwrap();
-    cluster.start_node(0).await;
-    cluster.wait_for_gate(0, GateState::is_open).await;
-}
-
-#[tokio::test]
-async fn fork_without_a_notice_is_not_copied_whether_or_not_it_has_purged_its_log() {
+async fn fork_is_not_copied_whether_or_not_it_has_purged_its_log() {
     for is_purged in [false, true] {
         let (mut cluster, latest_config) = fork_single_replica().await;
         let first_segment = cluster.list_segments(0).remove(0);
@@ -169,31 +246,31 @@ async fn fork_whose_last_commands_equal_those_of_its_cluster_does_not_rejoin() {
 }
 
 #[tokio::test]
-async fn fork_that_receives_the_later_list_stops_instead_of_adding_its_former_peers() {
+async fn fork_that_receives_the_later_list_does_not_overwrite_its_former_peers() {
     let (mut cluster, latest_config) = fork_single_replica().await;
     commit_forked_commands(&cluster, 40, 100).await;
     (cluster.get_replica(0)).set_peers(latest_config.peers_serial, latest_config.peers.clone());
     for index in [1, 2] {
         cluster.start_node(index).await;
     }
-    let error = limit_duration("failure", cluster.get_replica(0).wait_for_failure()).await;
-    assert!(error.to_string().contains("has led alone"), "{error}");
+    for index in [1, 2] {
+        assert_refused(&cluster, index, "different histories").await;
+    }
     discard_fork(cluster, latest_config).await;
 }
 
 #[tokio::test]
 async fn fork_that_meets_its_running_cluster_neither_follows_nor_overwrites_it() {
     let (mut cluster, latest_config) = roll_back_to_a_single_replica().await;
-    // With the cluster's serial in its list, the fork ignores the notices.
-    cluster.configs[0].peers_serial = latest_config.peers_serial;
     cluster.commit_commands(1, 5, 100).await;
     cluster.start_node(0).await;
     cluster.wait_for_gate(0, GateState::is_open).await;
     commit_forked_commands(&cluster, 40, 100).await;
     (cluster.get_replica(0)).set_peers(latest_config.peers_serial, latest_config.peers.clone());
-    let error = limit_duration("failure", cluster.get_replica(0).wait_for_failure()).await;
-    assert!(error.to_string().contains("has led alone"), "{error}");
+    wait_for_member_count(&cluster, 0, 3).await;
+    commit_forked_commands(&cluster, 40, 100).await;
     cluster.commit_commands(1, 5, 100).await;
+    assert_histories_apart(&cluster, &[0], &[1, 2]);
     discard_fork(cluster, latest_config).await;
 }
 
@@ -209,7 +286,6 @@ async fn start_fork(cluster: &mut Cluster, old_config: ReplicaConfig, min_term: 
     cluster.crash_all().await;
     cluster.restore_disk(0);
     cluster.configs[0] = old_config;
-    cluster.configs[0].settings.notice_timeout = Duration::ZERO;
     loop {
         cluster.start_node(0).await;
         cluster.wait_for_gate(0, GateState::is_open).await;
@@ -276,13 +352,13 @@ async fn fork_whose_learners_have_the_node_ids_of_voters_is_not_copied() {
             cluster.start_node(index).await;
         }
         for index in 0..3 {
-            assert_refused(cluster, index, "has led alone without").await;
+            assert_refused(cluster, index, "different histories").await;
         }
     }
 }
 
 #[tokio::test]
-async fn fork_that_has_removed_its_learners_stops_instead_of_adding_its_former_peers() {
+async fn fork_that_has_removed_its_learners_does_not_overwrite_its_former_peers() {
     let mut deployment = fork_with_other_learners().await;
     remove_learners_and_purge(&mut deployment).await;
     deployment.publish_peers(&[0, 1, 2], &[0, 1, 2]);
@@ -290,45 +366,13 @@ async fn fork_that_has_removed_its_learners_stops_instead_of_adding_its_former_p
     for index in [1, 2] {
         cluster.start_node(index).await;
     }
-    let has_added_voter = || cluster.get_status(0).voter_names.len() > 1;
-    tokio::select! {
-        error = cluster.get_replica(0).wait_for_failure() => {
-            assert!(error.to_string().contains("has led alone"), "{error}");
-        }
-        () = wait_until("failure", has_added_voter) => panic!("the fork has overwritten its peers"),
+    for index in [1, 2] {
+        assert_refused(cluster, index, "different histories").await;
     }
     cluster.crash_node(0).await;
     cluster.erase_disk(0);
     deployment.start_voters(&[0, 1, 2]).await;
     deployment.cluster.assert_nothing_lost().await;
-}
-
-#[tokio::test]
-async fn sole_voter_removes_no_learner_until_it_has_recorded_the_removal() {
-    let mut deployment = Deployment::launch(5, &[0]).await;
-    deployment.publish_peers(&[0, 1, 2, 3, 4], &[0, 1]);
-    deployment.cluster.start_node(1).await;
-    deployment
-        .cluster
-        .wait_for_gate(1, GateState::is_open)
-        .await;
-    // A directory at the path of the record makes each write fail.
-    let record_path = deployment.cluster.configs[0]
-        .data_dir
-        .join("removed-learners");
-    fs::create_dir(&record_path).unwrap();
-    deployment.publish_peers(&[0], &[0]);
-    // Time for the step that the leader must not take.
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    deployment.cluster.commit_commands(0, 1, 100).await;
-    let learner = deployment.cluster.get_replica(1);
-    assert!(
-        learner.read_barrier().await.is_ok(),
-        "the learner was removed"
-    );
-
-    fs::remove_dir(&record_path).unwrap();
-    wait_until("the record", || record_path.is_file()).await;
 }
 
 /// Replica 0 promotes the replicas 1 and 2, is rolled back, and promotes 3 and 4. Returns while those
@@ -490,19 +534,17 @@ async fn start_two_voter_fork(forked_count: usize) -> Deployment {
 }
 
 #[tokio::test]
-async fn fork_with_two_voters_stops_instead_of_adding_or_following_its_former_peers() {
+async fn fork_with_two_voters_neither_overwrites_nor_follows_its_former_peers() {
     // The fork's log ends before or after the index of the growth.
     for forked_count in [2, 60] {
         let mut deployment = start_two_voter_fork(forked_count).await;
         deployment.publish_peers_again(&[0, 1, 2, 3, 4], &[0, 1]);
         let cluster = &mut deployment.cluster;
-        let failures = [0, 1].map(|index| Box::pin(cluster.get_replica(index).wait_for_failure()));
-        let error = (limit_duration("failure", futures::future::select_all(failures)).await).0;
-        assert!(error.to_string().contains("since a rollback"), "{error}");
+        wait_for_member_count(cluster, 0, 5).await;
+        commit_forked_commands(cluster, forked_count, 100).await;
         cluster.commit_commands(2, 5, 100).await;
+        assert_histories_apart(cluster, &[0, 1], &[2, 3, 4]);
         for index in [0, 1] {
-            let applied = (cluster.get_machine(index).state.lock()).get_sequence_numbers();
-            assert!(!applied.contains_key(&15), "replica {index}");
             cluster.crash_node(index).await;
         }
         cluster.assert_nothing_lost().await;
@@ -549,17 +591,6 @@ async fn fork_with_two_voters_keeps_no_unapplied_entry_under_a_reused_log_id() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: two rolled-back replicas form a cluster")]
-async fn known_issue_all_voters_of_an_earlier_list_form_a_cluster_after_a_rollback() {
-    let cluster = start_two_voter_fork(1).await.cluster;
-    let applied = cluster.get_machine(0).state.lock().get_sequence_numbers();
-    assert!(
-        applied.len() >= cluster.history.get_acknowledged_count(),
-        "known issue: two rolled-back replicas form a cluster, without acknowledged commands"
-    );
-}
-
-#[tokio::test]
 async fn first_replica_restarts_beside_a_learner_and_completes_the_growth() {
     let mut deployment = Deployment::launch(5, &[0]).await;
     // Two of five are no majority, so replica 1 stays a learner.
@@ -600,15 +631,4 @@ async fn first_replica_restarts_without_fetching_the_log_of_its_learner() {
     let received_bytes = byte_count.load(Ordering::Relaxed) as usize;
     assert!(received_bytes < COMMAND_BYTES, "{received_bytes} bytes");
     cluster.assert_nothing_lost().await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a rolled-back first replica leads alone")]
-async fn known_issue_replica_that_is_rolled_back_to_a_single_one_leads_while_no_peer_reaches_it() {
-    let (cluster, _) = fork_single_replica().await;
-    let applied = cluster.get_machine(0).state.lock().get_sequence_numbers();
-    assert!(
-        applied.len() >= cluster.history.get_acknowledged_count(),
-        "known issue: a rolled-back first replica leads alone, without acknowledged commands"
-    );
 }

@@ -9,7 +9,6 @@ mod forks;
 mod handover;
 mod initialization;
 mod membership;
-mod notices;
 mod service;
 mod stolen_keys;
 #[path = "../support/mod.rs"]
