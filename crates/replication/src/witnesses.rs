@@ -15,8 +15,8 @@ pub enum WitnessObjection {
 
 /// No method may block.
 pub trait Witnesses: Debug + Send + Sync {
-    /// `history` is that of the highest log, including its uncommitted entries.
-    fn check_cold_start(&self, history: &History) -> Result<(), WitnessObjection>;
+    /// `history` is that of the highest log, including its uncommitted entries, and `serial` that of its membership.
+    fn check_cold_start(&self, history: &History, serial: u64) -> Result<(), WitnessObjection>;
 
     /// Returns the highest incarnation of a reported checkpoint, or why no new one may start.
     fn get_reported_incarnation(&self) -> Result<u64, String>;

@@ -30,6 +30,8 @@ pub(super) struct LoadState {
     pub failure: Option<String>,
     /// The `manifest` file, while it is later than the running edition.
     pub candidate: Option<Arc<Manifest>>,
+    /// Of the last committed edition that was verified.
+    pub header: Option<Signed<EditionHeader>>,
 }
 
 /// Its methods block, so it runs on the main thread, which serves no traffic.
@@ -195,7 +197,9 @@ impl EditionLoader {
     fn run_edition(&mut self, stored: &StoredEdition) -> Result<()> {
         let running = self.get_running();
         let edition = self.verify_edition(stored, &running)?;
-        offer_header(&self.replica, edition.build_signed_header());
+        let header = edition.build_signed_header();
+        offer_header(&self.replica, header.clone());
+        self.state.send_modify(|state| state.header = header);
         let manifest = edition.manifest;
         let latest = self.get_latest();
         let latest_serial = latest.get_document().serial;

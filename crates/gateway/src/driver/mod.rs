@@ -232,7 +232,7 @@ async fn serve(
 
     let api_context = ApiContext {
         replica: log.clone(),
-        editions: log,
+        editions: log.clone(),
         reader: reader.clone(),
         manifest: manifest.subscribe(),
         publisher: publisher.clone(),
@@ -265,7 +265,7 @@ async fn serve(
         started_at: tokio::time::Instant::now(),
     });
     let mut driver_task = driver_runtime.spawn(driver.run(link_events, publisher));
-    let mut witness_task = tokio::spawn(witnesses.run(replica.clone()));
+    let mut witness_task = tokio::spawn(witnesses.run(log));
     tracing::info!(http_listen = %config.http_listen, "gateway started");
 
     let mut manifests = manifest.subscribe();

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use frostproof_api::CommandLog;
 use frostproof_protocol::{
     Manifest, PublicKey, SigningKey,
     wire::{MAX_FRAME_BYTES, WitnessMessage},
@@ -23,7 +24,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use super::{create_authorizer, leadership::create_ticker};
+use super::{create_authorizer, edition_log::EditionLog, leadership::create_ticker};
 use crate::{CHECKPOINT_INTERVAL, WITNESS_TIMEOUT, WitnessEdition, WitnessMonitor};
 
 const EVENT_CHANNEL_CAPACITY: usize = 256;
@@ -124,28 +125,38 @@ impl WitnessLinks {
     }
 
     /// Call it once the listener accepts links. Returns the cause for which the gateway has to stop.
-    pub async fn run(self: Arc<Self>, replica: Replica) -> String {
+    pub async fn run(self: Arc<Self>, log: Arc<EditionLog>) -> String {
         self.lock_state().listening_since = Some(Instant::now());
         let send_checkpoints = async {
             let mut ticker = create_ticker(CHECKPOINT_INTERVAL);
             loop {
                 ticker.tick().await;
-                self.send_checkpoint(&replica);
+                self.send_checkpoint(&log);
             }
         };
         tokio::select! {
             never = send_checkpoints => never,
-            cause = self.check_claims(&replica) => cause,
+            cause = self.check_claims(&log) => cause,
         }
     }
 
-    fn send_checkpoint(&self, replica: &Replica) -> Option<()> {
+    fn send_checkpoint(&self, log: &EditionLog) -> Option<()> {
+        let replica = &log.replica;
         let is_leading = replica.watch_status().borrow().leading_term.is_some();
         let mut state = self.lock_current_state();
         let last_change_index = state.update_monitor(replica)?;
+        state
+            .monitor
+            .get_edition_mut()
+            .header
+            .clone_from(&log.load_state.borrow().header);
+        let serial = log.reader.get_edition_head().map_or(0, |head| head.serial);
         let now = state.get_time();
-        let (recipients, message) =
-            is_leading.then(|| state.monitor.poll_checkpoint(now, last_change_index))??;
+        let (recipients, message) = is_leading.then(|| {
+            state
+                .monitor
+                .poll_checkpoint(now, last_change_index, serial)
+        })??;
         let frame = message.encode_frame();
         for link in recipients.iter().filter_map(|key| state.links.get(key)) {
             // A failure ends the link, and the next one gets a checkpoint too.
@@ -154,7 +165,8 @@ impl WitnessLinks {
         Some(())
     }
 
-    async fn check_claims(&self, replica: &Replica) -> String {
+    async fn check_claims(&self, log: &EditionLog) -> String {
+        let replica = &log.replica;
         let mut status = replica.watch_status();
         loop {
             if !self.lock_state().monitor.has_claims() {
@@ -165,7 +177,7 @@ impl WitnessLinks {
                 .wait_for(|status| status.leader_index.is_some())
                 .await;
             let claims = self.lock_state().monitor.list_claims();
-            if replica.read_barrier().await.is_err() {
+            if log.read_barrier().await.is_err() {
                 tokio::time::sleep(CHECKPOINT_INTERVAL).await;
                 continue;
             }
@@ -230,9 +242,11 @@ impl fmt::Debug for WitnessLinks {
 }
 
 impl Witnesses for WitnessLinks {
-    fn check_cold_start(&self, history: &History) -> Result<(), WitnessObjection> {
+    fn check_cold_start(&self, history: &History, serial: u64) -> Result<(), WitnessObjection> {
         let state = self.lock_state();
-        state.monitor.check_cold_start(state.get_time(), history)
+        state
+            .monitor
+            .check_cold_start(state.get_time(), history, serial)
     }
 
     fn get_reported_incarnation(&self) -> Result<u64, String> {

@@ -93,17 +93,18 @@ impl WitnessMonitor {
     }
 
     /// Call it every [`CHECKPOINT_INTERVAL`] while this gateway leads. Returns a checkpoint for the
-    /// witnesses whose last one precedes `last_change_index`.
+    /// witnesses whose last one precedes `last_change_index`, or lacks the committed `serial`.
     pub fn poll_checkpoint(
         &mut self,
         now: Duration,
         last_change_index: u64,
+        serial: u64,
     ) -> Option<(Vec<PublicKey>, WitnessMessage)> {
         // A checkpoint would replace the one that exposes this history.
         let position = (self.history.get_last_position()).filter(|_| !self.has_claims())?;
         let manifest = &self.edition.manifest;
         let recipients =
-            (self.schedule).select_recipients(now, manifest, position, last_change_index);
+            (self.schedule).select_recipients(now, manifest, position, last_change_index, serial);
         if recipients.is_empty() {
             return None;
         }
@@ -112,7 +113,7 @@ impl WitnessMonitor {
             incarnation: position.incarnation,
             term_id: position.term_id,
             index: position.index,
-            serial: manifest.get_document().serial,
+            serial,
         };
         let record = CheckpointRecord {
             gateway_key: get_public_key(&self.node_key),
@@ -135,18 +136,24 @@ impl WitnessMonitor {
     /// Fails with the cause if this gateway has to stop.
     pub fn check_claims(&self, claims: &[Claim]) -> Result<(), String> {
         self.reports
-            .check_claims(claims.iter(), &self.edition, &self.history)
+            .check_claims(claims.iter(), &self.edition, &self.history, 0)
     }
 
-    /// `history` is that of the highest log. Its own account of the witnesses may be rolled back too,
+    /// `history` and `log_serial` are those of the highest log. Its own account of the witnesses may be rolled back too,
     /// so every cold start waits for the coordinators.
     pub fn check_cold_start(
         &self,
         now: Duration,
         history: &History,
+        log_serial: u64,
     ) -> Result<(), WitnessObjection> {
         self.reports
-            .check_claims(self.reports.iter_claims(), &self.edition, history)
+            .check_claims(
+                self.reports.iter_claims(),
+                &self.edition,
+                history,
+                log_serial,
+            )
             .map_err(WitnessObjection::RolledBack)?;
         let manifest = &self.edition.manifest;
         let has_reported = |key: &PublicKey| self.reports.has_reported(key);

@@ -44,9 +44,9 @@ impl WitnessEdition {
     }
 
     /// A restore or a declaration accepts the loss of entries, but not that of an edition.
-    fn is_settled(&self, checkpoint: &Checkpoint, history: &History) -> bool {
+    fn is_settled(&self, checkpoint: &Checkpoint, history: &History, log_serial: u64) -> bool {
         match checkpoint.incarnation < history.get_incarnation() {
-            true => checkpoint.serial <= self.get_serial(),
+            true => checkpoint.serial <= self.get_serial().max(log_serial),
             false => history.contains_position(checkpoint.term_id, checkpoint.index),
         }
     }
@@ -98,7 +98,7 @@ impl Reports {
         let claims = Vec::from_iter(
             (records.into_iter())
                 .filter(|record| !self.stolen_keys.contains(&record.gateway_key))
-                .filter(|record| !edition.is_settled(&record.checkpoint.body, history))
+                .filter(|record| !edition.is_settled(&record.checkpoint.body, history, 0))
                 .filter_map(|record| edition.verify_record(&witness.name, record)),
         );
         if !claims.is_empty() {
@@ -116,7 +116,7 @@ impl Reports {
     pub fn drop_settled_claims(&mut self, edition: &WitnessEdition, history: &History) {
         self.claims.retain(|_, claims| {
             claims.retain(|claim| {
-                edition.is_valid(claim) && !edition.is_settled(&claim.checkpoint, history)
+                edition.is_valid(claim) && !edition.is_settled(&claim.checkpoint, history, 0)
             });
             !claims.is_empty()
         });
@@ -143,17 +143,19 @@ impl Reports {
         )
     }
 
-    /// Names the latest checkpoint that objects to `history`.
+    /// Names the latest checkpoint that objects to `history`, whose log has reached the edition `log_serial`.
     pub fn check_claims<'a>(
         &self,
         claims: impl Iterator<Item = &'a Claim>,
         edition: &WitnessEdition,
         history: &History,
+        log_serial: u64,
     ) -> Result<(), String> {
         let Some(claim) = claims
             .filter(|claim| !self.stolen_keys.contains(&claim.gateway_key))
             .filter(|claim| {
-                edition.is_valid(claim) && !edition.is_settled(&claim.checkpoint, history)
+                edition.is_valid(claim)
+                    && !edition.is_settled(&claim.checkpoint, history, log_serial)
             })
             .max_by_key(|claim| (claim.checkpoint.incarnation, claim.checkpoint.index))
         else {

@@ -103,9 +103,9 @@ impl Schedule {
         manifest: &Manifest,
         position: LogPosition,
         last_change_index: u64,
+        serial: u64,
     ) -> Vec<PublicKey> {
-        // An edition is loaded some time after its entry is applied.
-        let serial = manifest.get_document().serial;
+        // The history has an edition's entry a moment before the store has its serial.
         if std::mem::replace(&mut self.serial, serial) != serial {
             (self.witnesses.values_mut()).for_each(|witness| witness.sent = None);
         }

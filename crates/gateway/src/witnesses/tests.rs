@@ -83,14 +83,14 @@ fn report(monitor: &mut WitnessMonitor, witness_keys: &[PublicKey], records: &[C
 }
 
 fn is_waiting(monitor: &WitnessMonitor, now: Duration, history: &History) -> bool {
-    match monitor.check_cold_start(now, history) {
+    match monitor.check_cold_start(now, history, 0) {
         Err(WitnessObjection::RolledBack(cause)) => panic!("{cause}"),
         result => result.is_err(),
     }
 }
 
 fn is_vetoed(monitor: &WitnessMonitor, history: &History) -> bool {
-    let result = monitor.check_cold_start(Duration::ZERO, history);
+    let result = monitor.check_cold_start(Duration::ZERO, history, 0);
     matches!(result, Err(WitnessObjection::RolledBack(_)))
 }
 
@@ -138,10 +138,10 @@ fn one_checkpoint_stops_a_shorter_history_and_a_fork_with_its_log_id() {
     let claims = monitor.list_claims();
     monitor.update_history(fork);
     assert!(monitor.check_claims(&claims).is_err());
-    assert_eq!(monitor.poll_checkpoint(Duration::ZERO, 0), None);
+    assert_eq!(monitor.poll_checkpoint(Duration::ZERO, 0, 1), None);
     monitor.update_history(history);
     assert_eq!(monitor.check_claims(&claims), Ok(()));
-    assert!(monitor.poll_checkpoint(Duration::ZERO, 0).is_some());
+    assert!(monitor.poll_checkpoint(Duration::ZERO, 0, 1).is_some());
 }
 
 #[test]
@@ -229,6 +229,12 @@ fn new_incarnation_accepts_the_loss_of_entries_but_not_of_an_edition() {
         };
         assert!(is_vetoed(&monitor, &restore(0)));
         assert_eq!(is_vetoed(&monitor, &restore(1)), serial_increment == 1);
+        // An empty gateway with an earlier manifest file copies the edition with the log.
+        let log_serial = deployment.to_manifest().get_document().serial + 1;
+        assert_eq!(
+            monitor.check_cold_start(WITNESS_TIMEOUT, &restore(1), log_serial),
+            Ok(())
+        );
     }
 }
 
@@ -242,7 +248,7 @@ fn idle_leader_repeats_only_unconfirmed_checkpoints() {
     report(&mut monitor, &signer_keys[..10], &[]);
     // It has not reported, so a checkpoint could replace one that exposes this history.
     monitor.handle_connect(signer_keys[10], true);
-    let (recipients, _) = monitor.poll_checkpoint(Duration::ZERO, 1).unwrap();
+    let (recipients, _) = monitor.poll_checkpoint(Duration::ZERO, 1, 1).unwrap();
     assert_eq!(recipients.len(), 12);
     for key in recipients.into_iter().filter(|key| *key != signer_keys[0]) {
         monitor.handle_message(
@@ -255,7 +261,7 @@ fn idle_leader_repeats_only_unconfirmed_checkpoints() {
     }
     let mut poll_recipients = |seconds, last_change_index| {
         let checkpoint =
-            monitor.poll_checkpoint(Duration::from_secs_f32(seconds), last_change_index);
+            monitor.poll_checkpoint(Duration::from_secs_f32(seconds), last_change_index, 1);
         checkpoint
             .map(|(recipients, _)| recipients)
             .unwrap_or_default()

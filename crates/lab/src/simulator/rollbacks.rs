@@ -311,7 +311,7 @@ impl RollbackPhase<'_> {
         gateway.monitor.update_history(self.history.clone());
         let result = match gateway.is_open {
             true => (gateway.monitor.check_claims(&claims)).map_err(WitnessObjection::RolledBack),
-            false => gateway.monitor.check_cold_start(uptime, &self.history),
+            false => gateway.monitor.check_cold_start(uptime, &self.history, 0),
         };
         match result {
             Ok(()) => gateway.is_open = true,
@@ -352,8 +352,11 @@ impl RollbackPhase<'_> {
         }
         let (gateway, last_index) = (&mut self.gateways[index], self.log.len() - 1);
         gateway.monitor.update_history(self.history.clone());
-        let checkpoint =
-            (gateway.monitor).poll_checkpoint(self.now - gateway.started_at, last_index as u64);
+        let checkpoint = (gateway.monitor).poll_checkpoint(
+            self.now - gateway.started_at,
+            last_index as u64,
+            self.manifest.get_document().serial,
+        );
         let Some((recipients, message)) = checkpoint else {
             return;
         };

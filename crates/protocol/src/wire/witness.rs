@@ -23,7 +23,7 @@ pub struct Checkpoint {
     /// Random for each term, so that a history which reuses the term's number differs in it.
     pub term_id: u128,
     pub index: u64,
-    /// Of the edition in force.
+    /// Of the committed edition, or 0 before the first.
     pub serial: u64,
 }
 

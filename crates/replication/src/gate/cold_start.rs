@@ -27,13 +27,18 @@ impl ColdStart {
         self.is_wait_skipped.store(true, Ordering::Relaxed);
     }
 
-    /// `history` is that of the highest log. With `is_warm`, only the reports that have arrived count.
-    pub fn check_history(&self, history: &History, is_warm: bool) -> Result<(), GateState> {
+    /// `history` and `serial` are those of the highest log. With `is_warm`, only the reports that have arrived count.
+    pub fn check_history(
+        &self,
+        history: &History,
+        serial: u64,
+        is_warm: bool,
+    ) -> Result<(), GateState> {
         let Some(witnesses) = &self.witnesses else {
             return Ok(());
         };
         let must_wait = !is_warm && !self.is_wait_skipped.load(Ordering::Relaxed);
-        match witnesses.check_cold_start(history) {
+        match witnesses.check_cold_start(history, serial) {
             Err(WitnessObjection::RolledBack(cause)) => Err(GateState::RolledBack { cause }),
             Err(WitnessObjection::Waiting(cause)) if must_wait => {
                 Err(GateState::WaitingForWitnesses { cause })

@@ -140,10 +140,14 @@ impl Sweep {
         }
         let (_, mut history) = highest;
         ballot.inspect(|ballot| history.raise_incarnation(*ballot));
+        let membership = self.find_membership();
+        let serial = membership
+            .as_ref()
+            .map_or(0, |membership| membership.serial);
         // Only a leader can let a non-member in, and the witnesses may not know its address yet.
-        let is_non_member = (self.find_membership())
+        let is_non_member = membership
             .is_some_and(|membership| membership.find_node_id(&prober.peers.own_key).is_none());
-        cold_start.check_history(&history, has_running_peer || is_non_member)
+        cold_start.check_history(&history, serial, has_running_peer || is_non_member)
     }
 
     /// Returns the membership of the highest log, if it has keys.

@@ -156,7 +156,7 @@ impl RequestServer {
                 let mut histories = self.prober.get_histories();
                 histories.has_passed_gate &= self
                     .cold_start
-                    .check_history(&histories.logged, true)
+                    .check_history(&histories.logged, self.peers.get_membership().serial, true)
                     .is_ok();
                 Ok(Response::Histories(histories.into()))
             }

@@ -41,7 +41,7 @@ async fn roll_back_to_a_single_replica() -> (Cluster, ReplicaConfig) {
 struct TestWitness(Mutex<Option<LogPosition>>);
 
 impl Witnesses for TestWitness {
-    fn check_cold_start(&self, history: &History) -> Result<(), WitnessObjection> {
+    fn check_cold_start(&self, history: &History, _: u64) -> Result<(), WitnessObjection> {
         match *self.0.lock() {
             None => Err(WitnessObjection::Waiting("no report".to_owned())),
             Some(stored) if history.contains_position(stored.term_id, stored.index) => Ok(()),
