@@ -50,7 +50,7 @@ With three restarts the safe runs have 1.2 to 1.9 million states, and are `--ign
   A peer now counts only while no report objects to its log.
 - **A report at the start of each link suffices.** Two histories that both extend a witness's checkpoint would never learn of each other. The witness now reports to all gateways whenever the term changes between two checkpoints.
 - **The flag for members holds for good.** A restore into a separate cluster, which no signer dials, then never opened. Each incarnation now starts without it.
-- **The first checkpoint after an edition has its serial.** The edition is loaded after its entry is applied, so an idle leader could have kept the earlier serial at the witnesses.
+- **A gateway's manifest tells which edition its cluster has.** On an empty disk it is only a seed file. A checkpoint takes the committed serial, and a cold start compares one with the highest log's.
 
 ## Tests that changed
 
