@@ -3,10 +3,13 @@
 use std::{collections::BTreeSet, fs, time::Duration};
 
 use anyhow::{Result, ensure};
-use frostproof::cluster::{Node, reserve_ports};
-use frostproof_client::{Client, ClientOptions};
+use frostproof::cluster::{Node, NodeRole, reserve_ports};
+use frostproof_client::{Client, ClientOptions, RequestState};
 use frostproof_gateway::{Config, restore_backup, write_backup};
-use frostproof_lab::harness::{WAIT_TIMEOUT, wait_until};
+use frostproof_lab::{
+    directory::{NodeSettings, Topology},
+    harness::{WAIT_TIMEOUT, wait_until},
+};
 use frostproof_protocol::{FormerGateway, GatewayEntry, ManifestDocument, RequesterEntry};
 use frostproof_provision::{read_manifest, save_manifest};
 use serde_json::json;
@@ -15,7 +18,7 @@ use tokio::net::TcpStream;
 use super::{dead_gateway::load_config, registry::*};
 use crate::support::{TestCluster, create_request};
 
-pub fn describe_gateway(node: &NewNode) -> GatewayEntry {
+fn describe_gateway(node: &NewNode) -> GatewayEntry {
     GatewayEntry {
         name: node.node.name.parse().unwrap(),
         key: node.key,
@@ -24,12 +27,12 @@ pub fn describe_gateway(node: &NewNode) -> GatewayEntry {
     }
 }
 
-pub fn connect(node: &NewNode, token: &str) -> Result<Client> {
+fn connect(node: &NewNode, token: &str) -> Result<Client> {
     let url = format!("http://{}", node.get_address("http_listen"));
     Ok(Client::new(ClientOptions::new([url], Some(token)))?)
 }
 
-pub fn add_gateway(document: &mut ManifestDocument, entry: GatewayEntry) {
+fn add_gateway(document: &mut ManifestDocument, entry: GatewayEntry) {
     for group in &mut document.groups {
         group.requesters.push(entry.name.clone());
     }
@@ -42,7 +45,7 @@ pub fn add_gateway(document: &mut ManifestDocument, entry: GatewayEntry) {
     document.gateways.push(entry);
 }
 
-pub fn remove_gateway(document: &mut ManifestDocument, name: &str) -> GatewayEntry {
+fn remove_gateway(document: &mut ManifestDocument, name: &str) -> GatewayEntry {
     let requester = document
         .requesters
         .iter_mut()
@@ -57,7 +60,7 @@ pub fn remove_gateway(document: &mut ManifestDocument, name: &str) -> GatewayEnt
 }
 
 /// Waits until the voters are the gateways of the cluster's manifest.
-pub async fn wait_for_voters(cluster: &TestCluster) -> Result<()> {
+async fn wait_for_voters(cluster: &TestCluster) -> Result<()> {
     let manifest = read_manifest(&cluster.cluster.manifest)?;
     let expected: BTreeSet<_> = (manifest.get_document().gateways.iter())
         .map(|entry| entry.name.clone())
@@ -97,16 +100,12 @@ async fn wait_for_removal(cluster: &TestCluster, name: &str) -> Result<()> {
     wait_until("the old name has left the voters", is_removed).await
 }
 
-/// Starts `nodes` with an edition that adds them and removes `removed_names`, and then publishes it.
-async fn change_gateways(
+/// Starts `nodes` with the edition that `edit` makes.
+async fn start_gateways(
     cluster: &TestCluster,
     nodes: &[NewNode],
-    removed_names: &[&str],
+    edit: impl FnOnce(&mut ManifestDocument),
 ) -> Result<()> {
-    let edit = |document: &mut ManifestDocument| {
-        (removed_names.iter()).for_each(|name| drop(remove_gateway(document, name)));
-        (nodes.iter()).for_each(|node| add_gateway(document, describe_gateway(node)));
-    };
     let edition = sign_edition(cluster, edit)?;
     for node in nodes {
         copy_manifest(cluster, &node.node)?;
@@ -120,7 +119,40 @@ async fn change_gateways(
         let is_listening = async || Ok(TcpStream::connect(&address).await.ok().map(drop));
         wait_until("the added gateway listens", is_listening).await?;
     }
+    Ok(())
+}
+
+fn replace_gateways(document: &mut ManifestDocument, nodes: &[NewNode], removed_names: &[&str]) {
+    (removed_names.iter()).for_each(|name| drop(remove_gateway(document, name)));
+    (nodes.iter()).for_each(|node| add_gateway(document, describe_gateway(node)));
+}
+
+/// Starts `nodes` with an edition that adds them and removes `removed_names`, and then publishes it.
+async fn change_gateways(
+    cluster: &TestCluster,
+    nodes: &[NewNode],
+    removed_names: &[&str],
+) -> Result<()> {
+    let edit = |document: &mut ManifestDocument| replace_gateways(document, nodes, removed_names);
+    start_gateways(cluster, nodes, edit).await?;
     publish_edition(cluster, edit).await
+}
+
+async fn assert_refused(
+    cluster: &TestCluster,
+    edit: impl FnOnce(&mut ManifestDocument),
+    expected_cause: &str,
+) {
+    let error = publish_edition(cluster, edit).await.unwrap_err();
+    assert!(error.to_string().contains(expected_cause), "{error}");
+}
+
+/// Returns the leader's name, and the followers'.
+async fn wait_for_roles(cluster: &TestCluster) -> Result<(String, Vec<&str>)> {
+    let leader = cluster.wait_for_leader().await?;
+    let mut followers = cluster.list_node_names(NodeRole::Gateway);
+    followers.retain(|name| *name != leader);
+    Ok((leader, followers))
 }
 
 fn edit_config(node: &Node, edit: impl FnOnce(&mut toml::Table)) -> Result<()> {
@@ -148,6 +180,140 @@ async fn rekey_gateway(cluster: &TestCluster, name: &str) -> Result<()> {
     })?;
     cluster.restart_node(name)?;
     cluster.wait_until_ready().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn single_gateway_adds_two_others_only_once_they_run() -> Result<()> {
+    let topology = Topology {
+        gateways: 1,
+        ..Topology::default()
+    };
+    let cluster = TestCluster::start_with(&topology, NodeSettings::new(), json!([])).await;
+    let nodes = ["gateway-1", "gateway-2"]
+        .map(|name| NewNode::create(&cluster, name, "gateway-0").unwrap());
+    let edit = |document: &mut ManifestDocument| replace_gateways(document, &nodes, &[]);
+    start_gateways(&cluster, &nodes[..1], edit).await?;
+    assert_refused(&cluster, edit, "gateway-2 does not answer").await;
+
+    cluster.kill_node("gateway-1")?;
+    cluster.restart_node("gateway-0")?;
+    cluster.sign_release("group-0", 1).await?;
+
+    cluster.restart_node("gateway-1")?;
+    start_gateways(&cluster, &nodes[1..], edit).await?;
+    publish_edition(&cluster, edit).await?;
+    wait_for_voters(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rekey_in_place_and_mistaken_addresses_are_refused_and_can_be_corrected() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let successor = describe_gateway(&NewNode::create(&cluster, "gateway-3", "gateway-0")?);
+    let mistaken_address = successor.replication_address.clone();
+    let rekey_in_place = |document: &mut ManifestDocument| {
+        let entry = GatewayEntry {
+            name: successor.name,
+            key: successor.key,
+            ..remove_gateway(document, "gateway-2")
+        };
+        add_gateway(document, entry);
+    };
+    assert_refused(
+        &cluster,
+        rekey_in_place,
+        "gateway-3 does not answer with its key",
+    )
+    .await;
+    let move_gateway = |document: &mut ManifestDocument| {
+        document.gateways[1].replication_address = mistaken_address
+    };
+    assert_refused(&cluster, move_gateway, "gateway-1 does not answer").await;
+    publish_edition(&cluster, |_| ()).await?;
+    wait_for_serial(&cluster, 2).await?;
+    cluster.sign_release("group-0", 1).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn follower_that_hangs_during_a_rekey_restarts_without_a_declaration() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let (_, followers) = wait_for_roles(&cluster).await?;
+    let nodes = [NewNode::create(&cluster, "gateway-3", "gateway-0")?];
+    change_gateways(&cluster, &nodes, &[followers[0]]).await?;
+    cluster.pause_node(followers[1])?;
+    cluster.sign_release("group-0", 1).await?;
+    cluster.restart_node(followers[1])?;
+    wait_for_removal(&cluster, followers[0]).await?;
+    cluster.kill_node(followers[0])?;
+    wait_for_voters(&cluster).await?;
+    cluster.wait_until_ready().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pending_request_of_a_replaced_key_is_signed_through_its_successor() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let (_, followers) = wait_for_roles(&cluster).await?;
+    let replaced = followers[0];
+    let nodes = [NewNode::create(&cluster, "gateway-3", "gateway-0")?];
+    let edit = |document: &mut ManifestDocument| {
+        replace_gateways(document, &nodes, &[replaced]);
+        document.groups[0].requesters = vec![describe_gateway(&nodes[0]).name];
+    };
+    publish_edition(&cluster, |_| ()).await?;
+    for node in list_signers(&cluster) {
+        enroll_signer(&cluster, node).await?;
+    }
+    let coordinators = cluster.list_node_names(NodeRole::Coordinator);
+    (coordinators.iter()).try_for_each(|name| cluster.kill_node(name))?;
+    let config = load_config(&cluster, replaced);
+    let options = ClientOptions::new(
+        [format!("http://{}", config.http_listen)],
+        Some(&cluster.cluster.token),
+    );
+    let request = create_request("group-0", "pending");
+    let id = Client::new(options)?.submit(&request, WAIT_TIMEOUT).await?;
+
+    start_gateways(&cluster, &nodes, edit).await?;
+    publish_edition(&cluster, edit).await?;
+    cluster.kill_node(replaced)?;
+    (coordinators.iter()).try_for_each(|name| cluster.restart_node(name))?;
+    let status = cluster.client.wait_for_request(&id, WAIT_TIMEOUT).await?;
+    ensure!(
+        matches!(status.state, RequestState::Signed { .. }),
+        "{status:?}"
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stolen_key_of_the_leader_stays_refused_although_its_publication_fails() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let (stolen, followers) = wait_for_roles(&cluster).await?;
+    let remove_stolen_key = |document: &mut ManifestDocument| {
+        remove_gateway(document, &stolen);
+        let mut requesters = document.requesters.iter_mut();
+        requesters
+            .find(|entry| *entry.name == *stolen)
+            .unwrap()
+            .former_gateway = Some(FormerGateway::Stolen);
+    };
+    let nodes = [NewNode::create(&cluster, "gateway-3", "gateway-0")?];
+    let add_unstarted_gateway = |document: &mut ManifestDocument| {
+        remove_stolen_key(document);
+        replace_gateways(document, &nodes, &[]);
+    };
+    assert_refused(&cluster, add_unstarted_gateway, "gateway-3 does not answer").await;
+    for name in &followers {
+        let path = cluster
+            .cluster
+            .get_node(name)?
+            .data_dir
+            .join("log/stolen-keys");
+        wait_until("the stored proof", async || Ok(path.exists().then_some(()))).await?;
+    }
+    assert_refused(&cluster, |_| (), &format!("{stolen} as stolen")).await;
+
+    publish_edition(&cluster, remove_stolen_key).await?;
+    wait_for_removal(&cluster, &stolen).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
