@@ -36,6 +36,22 @@ the others can follow. The links between gateways therefore stay, as does the le
 
 A read barrier also ends when a load fails. If it did not, a gateway without the key could not even list tokens, or take the publication that repairs it.
 
+## A wrong guess about restarts
+
+A start first asked the store whether an edition was committed. A killed process loses the store's last writes, so a young cluster's gateway restarted with none, and
+would have taken a later `manifest` file for the running edition. An empty file beside the gateway's copy now records that the copy was committed.
+
+## The simulator
+
+A ninth of the seeds publish conflicting, forged and undone editions under faults, with loads that lag by up to 500 ms. All of the first 2,000 seeds pass. Of the first 400:
+
+| removed | seeds that fail |
+| --- | --- |
+| The condition on a refusal | 24 |
+| Deciding again after a load | 10 |
+| The check of a rejection | 41 |
+| The check of the signature | 32 |
+
 ## Left for later
 
 Only the log's cost follows the change. A publication still sends, parses and hashes the whole manifest, and each gateway still writes a whole copy, with which

@@ -49,6 +49,7 @@ impl Simulation {
         }
         let token_hash = self.get_token_hash(call);
         let (time, _) = self.nodes[index].read_clocks(self.now);
+        let manifest = self.get_loaded_manifest(index);
         let api = self.apis.get_mut(&index).expect("the API has started");
         // The local filter.
         let Some(token) = &api.reader.get_token(&token_hash) else {
@@ -57,7 +58,7 @@ impl Simulation {
         let submission = Submission::new(
             request,
             token,
-            &self.manifest,
+            &manifest,
             &api.reader,
             &api.authorizer,
             time.unix_ms,
@@ -94,7 +95,7 @@ impl Simulation {
             }
             AcceptanceEvent::LookUp(look_up) => {
                 let reader = self.read_replica(index).ok_or_else(create_log_problem);
-                for (call, answer) in look_up.run(reader, &self.manifest.clone()) {
+                for (call, answer) in look_up.run(reader, &self.get_loaded_manifest(index)) {
                     self.receive_answer(index, call, answer);
                 }
                 self.get_api(index).acceptor.handle_look_up_end();
@@ -104,7 +105,7 @@ impl Simulation {
     }
 
     /// Returns whether this process has passed its first read barrier.
-    fn start_api(&mut self, index: NodeIndex) -> bool {
+    pub fn start_api(&mut self, index: NodeIndex) -> bool {
         let boot_count = self.nodes[index].boot_count;
         if self
             .apis

@@ -64,6 +64,19 @@ pub(super) struct Call {
     pub token_state: Option<TokenState>,
     /// Whether the client knew the result when it started this call.
     follows_result: bool,
+    /// Then `request_index` counts the calls of the phase that publishes editions.
+    is_edition_call: bool,
+}
+
+impl Call {
+    pub fn from_edition_call(request_index: usize) -> Self {
+        Self {
+            request_index,
+            token_state: None,
+            follows_result: false,
+            is_edition_call: true,
+        }
+    }
 }
 
 impl ClientRequest {
@@ -130,6 +143,7 @@ impl Simulation {
                 request_index,
                 token_state: None,
                 follows_result: client.is_finished,
+                is_edition_call: false,
             },
         );
         if !client.is_acknowledged || self.rng.random_bool(0.3) {
@@ -157,6 +171,9 @@ impl Simulation {
 
     pub fn receive_answer(&mut self, gateway_index: usize, call: Option<Call>, answer: Answer) {
         let Some(call) = call else { return };
+        if call.is_edition_call {
+            return self.check_edition_answer(gateway_index, call.request_index, answer);
+        }
         match self.check_token_answer(call, &answer) {
             Ok(false) => {}
             Ok(true) => return,

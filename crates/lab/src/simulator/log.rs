@@ -106,6 +106,8 @@ fn get_command_name(command: &Command) -> &'static str {
         Command::Exclude { .. } => "exclude",
         Command::ImportExclusion { .. } => "import exclusion",
         Command::Ban { .. } => "ban",
+        Command::CommitEdition { .. } => "edition",
+        Command::InEdition { .. } => "refusal by edition",
         Command::Tick { .. } => "tick",
         Command::SetRetention(_) => "set retention",
         Command::PruneExpired { .. } => "prune",
@@ -122,7 +124,7 @@ impl Simulation {
     ) -> Process {
         let node = &self.nodes[index];
         let (mut gateway, store_events) = Gateway::new(
-            self.manifest.clone(),
+            self.get_loaded_manifest(index),
             &self.deployment.gateway_keys[index],
             store.get_reader(),
             node.gateway_metrics.clone(),
@@ -271,6 +273,7 @@ impl Simulation {
         while let Ok(event) = replica.store_events.try_recv() {
             replica.gateway.handle_store_event(now, event);
         }
+        self.schedule_edition_load(index);
     }
 
     /// Returns the gateway's state after a read barrier, or `None` if it cannot answer.
@@ -279,6 +282,9 @@ impl Simulation {
             return None;
         }
         self.handle_node_event(index, NodeEvent::ApplyLog);
+        if !self.editions.is_empty() {
+            self.handle_node_event(index, NodeEvent::LoadEdition);
+        }
         match &self.nodes[index].process {
             Process::Gateway(replica) => Some(replica.store.get_reader()),
             _ => None,
@@ -328,7 +334,9 @@ impl Simulation {
         log.commands.push(command);
         let responses = apply_suffix(&mut log.store, &log.commands, log.commands.len() - 1);
         self.record_occurrence(&format!("commit: {name}, {:?}", responses[0]), proposer);
+        self.editions.record_commit(&self.log.get_reader());
         while let Ok(event) = self.log.store_events.try_recv() {
+            self.editions.record_event(&event, &self.log.get_reader());
             self.time.record_event(self.now, &event);
             let evidence_id = match event {
                 StoreEvent::Excluded(record) => record.evidence_id,

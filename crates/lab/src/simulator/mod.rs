@@ -3,11 +3,12 @@
 //!
 //! A seed determines the topology, the behaviors, the requests, the faults and every delay. A
 //! fault phase is followed by a healed phase, in which the behaviors stay active and all work must
-//! finish. The history checker then decides the promises. Some seeds then run retention under faults.
+//! finish. The history checker then decides the promises. Some seeds then run retention or publications under faults.
 
 mod acceptance;
 mod behaviors;
 mod clients;
+mod editions;
 mod faults;
 mod isolation;
 mod log;
@@ -82,6 +83,8 @@ pub fn run_seed(seed: u64, is_traced: bool) -> SeedReport {
         simulation.run_until_verdict()?;
         if simulation.rng.random_bool(RETENTION_PHASE_PROBABILITY) {
             simulation.run_retention_phase()?;
+        } else if seed % 8 == 1 {
+            simulation.run_edition_phase()?;
         }
         match simulation.rng.random_bool(ROLLBACK_PHASE_PROBABILITY) {
             true => simulation.create_rollback_phase().run_until_verdict(),

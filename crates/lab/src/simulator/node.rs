@@ -59,6 +59,7 @@ pub(super) enum NodeEvent {
     /// With the term that started the verification.
     Verified(u64, gateway::Verdict),
     ApplyLog,
+    LoadEdition,
     Acceptance(AcceptanceEvent),
     /// A gateway learns that a later term than this one exists.
     EndTerm(u64),
@@ -292,6 +293,7 @@ impl Simulation {
             }),
             NodeEvent::Acceptance(event) => self.handle_acceptance_event(index, event),
             NodeEvent::ApplyLog => self.apply_log(index),
+            NodeEvent::LoadEdition => self.load_edition(index),
             NodeEvent::EndTerm(number) => self.end_term(index, number),
         }
         self.flush_outputs(index);

@@ -17,6 +17,7 @@ use super::{
     acceptance::ApiProcess,
     behaviors::draw_behaviors,
     clients::Clients,
+    editions::EditionMonitor,
     log::{Log, Proposal},
     network::Network,
     node::{Node, NodeEvent, NodeIndex, create_nodes},
@@ -65,6 +66,7 @@ pub(super) struct Simulation {
     pub log_busy_until: Duration,
     pub clients: Clients,
     pub time: TimeMonitor,
+    pub editions: EditionMonitor,
     pub apis: BTreeMap<NodeIndex, ApiProcess>,
     pub counters: Counters,
     /// By time, then in order of scheduling.
@@ -110,6 +112,7 @@ impl Simulation {
             log_busy_until: Duration::ZERO,
             clients: Clients::default(),
             time: TimeMonitor::default(),
+            editions: EditionMonitor::default(),
             apis: BTreeMap::new(),
             counters: Counters::default(),
             now: Duration::ZERO,
@@ -181,7 +184,12 @@ impl Simulation {
             }
         }
         self.now = end_time;
-        self.time.violation.take().map_or(Ok(()), Err)
+        (self
+            .time
+            .violation
+            .take()
+            .or(self.editions.violation.take()))
+        .map_or(Ok(()), Err)
     }
 
     pub fn schedule_event(&mut self, delay: Duration, event: Event) {
