@@ -25,6 +25,9 @@ The log entries are those of [the model](membership.md#the-model): learners, the
 **Wrong guess: the leader can always reach a running new gateway.** A new gateway accepts only the keys of its own list, and the other gateways learn its key from the log. So if the list replaced the leader, nobody could add it.
 The first test of a re-key showed that. Such a leader now hands over first. Sending the prepared list to the followers would also work, with one more message.
 
+**Wrong guess: a leader always has a committed list to compare with.** The first edition is prepared before any is committed, so it never got a verdict. The crate's tests passed their configuration as
+committed, and only the gateways' tests showed it. The leader now compares the first list with its voters.
+
 ## Tests that changed
 
 | former test | replacement |
@@ -33,3 +36,19 @@ The first test of a re-key showed that. Such a leader now hands over first. Send
 | A re-keyed replica declares its former key lost and keeps its disk (two tests) | `lost_disk_is_refused_under_a_new_key` expects the refusal. |
 | Two of five are rolled back into a re-key | The same disks, reached by a removal and an addition. |
 | Gateways fetch the edition that lists their new key | They start with it. |
+
+Some earlier fault scripts publish before they start a gateway, or re-key in place, and now end at the refusal. These tests replace them.
+
+| the script's bug | test |
+| --- | --- |
+| A follower's restart during a re-key stops the cluster | `follower_that_hangs_during_a_rekey_restarts_without_a_declaration`, `follower_restarts_at_each_stage_of_a_rekey` |
+| A re-key beside a full disk stops it | `full_disk_blocks_a_removal_that_would_need_it_but_no_rekey` |
+| A lost disk diverges under a new key | `lost_disk_is_refused_under_a_new_key` |
+| Mistaken addresses cannot be corrected | `rekey_in_place_and_mistaken_addresses_are_refused_and_can_be_corrected` |
+| A new address needs a running cluster | `peer_addresses_end_an_outage_in_which_no_edition_can_be_published` |
+| Growth from one gateway times out | `single_gateway_adds_two_others_only_once_they_run` |
+| A replaced key's request is never authorized again | `pending_request_of_a_replaced_key_is_signed_through_its_successor` |
+
+The script for a [leaving voter](leaving-voter-blocked-the-election.md) finds the joint entry by counting long packets, and a committed edition now precedes that. The simulation's tests of the relay cover its case.
+
+On a full tmpfs, `declare-lost` ended a peer of 0.3.0. With the preallocated file that peer keeps running, and the declaration succeeds.

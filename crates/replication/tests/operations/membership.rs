@@ -279,6 +279,26 @@ async fn voter_stays_while_a_full_disk_would_be_needed_without_it() {
 }
 
 #[tokio::test]
+async fn full_disk_blocks_a_removal_that_would_need_it_but_no_rekey() {
+    let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
+    restart_with_full_disks(&mut deployment, &[1]).await;
+    let cause = deployment.prepare_peers(0, &[0, 1]).await.unwrap_err();
+    assert!(cause.contains("without disk space: gateway-1"), "{cause}");
+
+    let indexes = [0, 1, 3];
+    deployment.start_with_next_list(3, &indexes).await;
+    deployment.prepare_peers(0, &indexes).await.unwrap();
+    deployment.publish_peers(&indexes, &[0, 1, 2, 3]);
+    let cluster = &mut deployment.cluster;
+    wait_until("the voters", || {
+        cluster.get_status(3).voter_names.keys().eq(&[0, 1, 3])
+    })
+    .await;
+    cluster.crash_node(2).await;
+    cluster.commit_commands(3, 5, 100).await;
+}
+
+#[tokio::test]
 async fn replica_that_is_added_again_asks_for_a_restart_and_then_votes() {
     let mut deployment = Deployment::launch(3, &[0, 1, 2]).await;
     deployment.publish_peers(&[0, 1], &[0, 1, 2]);
