@@ -42,8 +42,9 @@ pub(crate) struct Gateways {
 /// Why the attempts of one call have failed.
 #[derive(Default)]
 struct Failures {
-    last_cause: Option<String>,
-    /// By gateway index. They are kept apart, since no retry removes them.
+    /// By gateway index, so that a gateway that is down does not hide what another one answers.
+    last_causes: BTreeMap<usize, String>,
+    /// They are kept apart, since no retry removes them.
     certificate_causes: BTreeMap<usize, String>,
     /// Likewise, for the gateways that the group does not list as requesters.
     authorization_causes: BTreeMap<usize, String>,
@@ -53,11 +54,13 @@ struct Failures {
 
 impl Failures {
     fn describe_causes(&self) -> String {
-        let last_cause = (self.last_cause.as_deref()).unwrap_or("no gateway answered in time");
         let causes = (self.certificate_causes.values())
             .chain(self.authorization_causes.values())
-            .map(String::as_str);
-        Vec::from_iter(causes.chain([last_cause])).join("; ")
+            .chain(self.last_causes.values());
+        match Vec::from_iter(causes.map(String::as_str)) {
+            causes if causes.is_empty() => "no gateway answered in time".to_owned(),
+            causes => causes.join("; "),
+        }
     }
 }
 
@@ -316,7 +319,9 @@ impl Gateways {
                 ))));
             }
             Err(SendError::Stalled(duration)) => {
-                failures.last_cause = Some(format!("{url}: no response for {duration:.1?}"));
+                failures
+                    .last_causes
+                    .insert(index, format!("{url}: no response for {duration:.1?}"));
                 return AttemptOutcome::TimedOut;
             }
             Err(SendError::Http(error)) => {
@@ -329,7 +334,7 @@ impl Gateways {
                         false => AttemptOutcome::Unavailable(Duration::ZERO),
                     };
                 }
-                failures.last_cause = Some(cause);
+                failures.last_causes.insert(index, cause);
                 return match is_timeout {
                     true => AttemptOutcome::TimedOut,
                     false => AttemptOutcome::Unavailable(Duration::ZERO),
@@ -355,7 +360,9 @@ impl Gateways {
         if !is_retried {
             return AttemptOutcome::Final(Err(Error::Rejected(problem)));
         }
-        failures.last_cause = Some(format!("{url}: {problem}"));
+        failures
+            .last_causes
+            .insert(index, format!("{url}: {problem}"));
         let retry_after = response.retry_after.unwrap_or_default();
         match response.status {
             429 => AttemptOutcome::Throttled(retry_after),

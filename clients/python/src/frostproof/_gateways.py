@@ -191,7 +191,8 @@ class Gateways:
     ) -> Response:
         if time.monotonic() >= deadline:
             raise ClientTimeoutError("the timeout expired before the call was sent")
-        last_failure = "no gateway answered"
+        # By gateway, so that one that is down does not hide what another one answers.
+        last_failures: dict[int, str] = {}
         certificate_failures: dict[int, str] = {}
         token_rejection, may_be_stored = None, False
         while attempt := execution.wait_for_attempt(deadline):
@@ -202,7 +203,7 @@ class Gateways:
                 if _is_certificate_error(result):
                     certificate_failures[index] = failure
                 else:
-                    last_failure = failure
+                    last_failures[index] = failure
                 if len(certificate_failures) == len(self._urls):
                     raise CertificateError(failure)
                 is_timeout = isinstance(result, httpx.TimeoutException)
@@ -221,7 +222,7 @@ class Gateways:
                 continue
             if not is_retryable_status(result.status):
                 raise rejection
-            last_failure = f"{self._urls[index]}: {rejection}"
+            last_failures[index] = f"{self._urls[index]}: {rejection}"
             if result.status == 429:
                 execution.handle_throttling(index, result.retry_after_seconds)
             else:
@@ -229,7 +230,8 @@ class Gateways:
         if token_rejection is not None:
             may_be_stored |= execution.has_attempt_in_flight()
             raise mark_possibly_stored(token_rejection) if may_be_stored else token_rejection
-        raise ClientTimeoutError("; ".join([*certificate_failures.values(), last_failure]))
+        failures = [*certificate_failures.values(), *last_failures.values()]
+        raise ClientTimeoutError("; ".join(failures) or "no gateway answered")
 
     def _probe_gateway(self, index: int) -> bool:
         url, timeout = f"{self._urls[index]}/readyz", self._response_timeout_seconds

@@ -70,6 +70,9 @@ fn status_without_a_leader_shows_the_cause() {
     loop {
         let stderr = harness.run_command("status --timeout-seconds=2", 1).stderr;
         if stderr.contains("cannot confirm that its state is current: no leader is known") {
+            for url in &harness.cluster.gateway_urls {
+                assert_contains(&stderr, url);
+            }
             return;
         }
         assert!(Instant::now() < deadline, "{stderr}");
