@@ -6,9 +6,8 @@ use std::{
     time::Duration,
 };
 
-use frostproof_api::acceptance::Authorizer;
 use frostproof_protocol::{
-    Group, Hash, Manifest, PublicKey, RequestId,
+    Group, Hash, Manifest, PublicKey, RequestId, SigningKey,
     wire::{GatewayToCoordinator, GatewayToSigner, encode_message},
 };
 use frostproof_store::{Command, Outcome, RefusalCode, RequestResult, StoreReader};
@@ -39,7 +38,7 @@ pub enum Output {
 
 pub(crate) struct Context {
     pub(crate) manifest: Arc<Manifest>,
-    pub(crate) authorizer: Authorizer,
+    pub(crate) node_key: SigningKey,
     /// A secret that is derived from the node key.
     pub(crate) nonce_seed: Hash,
     pub(crate) metrics: Metrics,

@@ -6,7 +6,6 @@ use std::{
     time::Duration,
 };
 
-use frostproof_api::acceptance::Authorizer;
 use frostproof_protocol::{
     Hash, Manifest, Name, PublicKey, Role, SignerEntry, SigningKey,
     wire::{CoordinatorToGateway, DeclineReason, SignerToGateway},
@@ -61,7 +60,7 @@ impl Gateway {
     ) -> (Self, UnboundedReceiver<StoreEvent>) {
         let subscription = reader.subscribe();
         let context = Context {
-            authorizer: Authorizer::new(node_key),
+            node_key: node_key.clone(),
             nonce_seed: Hash::digest(&[NONCE_SEED_TAG, node_key.as_bytes()].concat()),
             manifest,
             metrics,

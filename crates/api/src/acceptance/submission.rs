@@ -169,11 +169,11 @@ impl Authorizer {
         }
     }
 
-    pub fn get_public_key(&self) -> frostproof_protocol::PublicKey {
-        self.requester_key
-    }
-
-    pub fn sign_authorization(&self, group: &Group, statement_hash: Hash) -> RequesterSignature {
+    pub(super) fn sign_authorization(
+        &self,
+        group: &Group,
+        statement_hash: Hash,
+    ) -> RequesterSignature {
         RequesterSignature {
             requester_key: self.requester_key,
             signature: Signature(

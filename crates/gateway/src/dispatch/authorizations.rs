@@ -4,7 +4,9 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use frostproof_protocol::{FormerGateway, Group, Name, RequestId};
+use frostproof_protocol::{
+    Authorization, FormerGateway, Group, Name, RequestId, RequesterSignature, get_public_key,
+};
 use frostproof_store::{RefusalCode, Request, RequestResult};
 
 use super::{Dispatcher, FULL_TIMEOUT};
@@ -15,7 +17,7 @@ fn iter_other_gateways<'a>(
     context: &'a Context,
     group: &'a Group,
 ) -> impl Iterator<Item = &'a Name> {
-    let own_key = context.authorizer.get_public_key();
+    let own_key = get_public_key(&context.node_key);
     (context.manifest.get_document().gateways.iter())
         .filter(move |entry| entry.key != own_key && group.requester_keys.contains(&entry.key))
         .map(|entry| &entry.name)
@@ -111,9 +113,11 @@ impl Dispatcher {
                 self.refuse_request(context, id, result);
             }
             Some(FormerGateway::Replaced) => {
-                let authorization = context
-                    .authorizer
-                    .sign_authorization(group, header.statement_hash);
+                let body = Authorization {
+                    descriptor_hash: group.descriptor_hash,
+                    statement_hash: header.statement_hash,
+                };
+                let authorization = RequesterSignature::sign(&body, &context.node_key);
                 if group.requester_keys.contains(&authorization.requester_key) {
                     let (sequence, mut request) =
                         (pending.key.sequence, Request::clone(&pending.request));
