@@ -7,7 +7,6 @@ mod background;
 mod bounded_listener;
 mod checkpoint_files;
 mod clock;
-mod cluster_clock;
 mod config;
 mod data_directory;
 mod dialers;
@@ -25,7 +24,6 @@ mod witness;
 pub use background::spawn_background_job;
 pub use bounded_listener::{BoundedListener, ConnectionPermit};
 pub use clock::get_unix_ms;
-pub use cluster_clock::ClusterClock;
 pub use config::{ConfigError, deserialize_path, load_config, resolve_path};
 pub use data_directory::{
     DataDirectoryLock, create_directory, get_free_disk_bytes, lock_data_directory,

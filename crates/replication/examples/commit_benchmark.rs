@@ -97,7 +97,6 @@ fn build_configs(directory: &Path) -> io::Result<Vec<ReplicaConfig>> {
         peer_addresses: Default::default(),
         header_verifier: None,
         cluster_id: [0; 32],
-        wall_clock: None,
         witnesses: None,
         settings: ReplicaSettings::default(),
     };

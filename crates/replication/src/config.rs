@@ -37,14 +37,6 @@ pub struct Peer {
     pub public_key: [u8; 32],
 }
 
-/// Each link starts with the listener's wall time. Replication itself does not use it.
-pub trait WallClock: Debug + Send + Sync {
-    fn get_unix_ms(&self) -> u64;
-
-    /// Called before any request is sent on the new link to `peer_key`. Must not block.
-    fn handle_announced_time(&self, peer_key: [u8; 32], unix_ms: u64);
-}
-
 /// What a signed header proves. It need not have been committed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Header {
@@ -78,7 +70,6 @@ pub struct ReplicaConfig {
     pub listen: SocketAddr,
     pub signing_key: SigningKey,
     pub cluster_id: [u8; 32],
-    pub wall_clock: Option<Arc<dyn WallClock>>,
     /// Without them, a rollback of a majority of the disks is not detected.
     pub witnesses: Option<Arc<dyn Witnesses>>,
     pub settings: ReplicaSettings,

@@ -58,7 +58,7 @@ mod tasks;
 mod types;
 mod witnesses;
 
-pub use config::{Header, HeaderVerifier, Peer, ReplicaConfig, ReplicaSettings, WallClock};
+pub use config::{Header, HeaderVerifier, Peer, ReplicaConfig, ReplicaSettings};
 pub use error::{Error, PrepareError, ProposeError, ReadBarrierError};
 pub use failover::HandoverPriority;
 pub use history::{BeginTerm, History, LogPosition, compute_incarnation_term};

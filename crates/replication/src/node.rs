@@ -52,8 +52,7 @@ impl Node {
     ) -> Self {
         let settings = &config.settings;
         let storage = Arc::new(storage);
-        let mut dialer = PeerDialer::new(&config.signing_key, settings, connector);
-        dialer.wall_clock = config.wall_clock.clone();
+        let dialer = PeerDialer::new(&config.signing_key, settings, connector);
         let peers = Arc::new(PeerTable::new(&config, dialer));
         let raft = Arc::<OnceLock<Raft>>::default();
         let status = Arc::<StatusPublisher>::default();

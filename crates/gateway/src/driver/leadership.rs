@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use super::{
-    clock_exchange::ClockSender,
+    clock_queries::ClockResponder,
     documents::DocumentSender,
     link_events::LinkEvents,
     term::{Term, receive_verdicts},
@@ -64,7 +64,7 @@ pub(super) struct LeaderDriver<H> {
     has_announced_term: bool,
     leaderless_since: Option<Instant>,
     view_publisher: ViewPublisher,
-    clock_sender: ClockSender,
+    clock_responder: ClockResponder,
 }
 
 impl<H> DriverInputs<H> {
@@ -114,7 +114,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             term: None,
             has_announced_term: false,
             leaderless_since: None,
-            clock_sender: ClockSender::default(),
+            clock_responder: ClockResponder::default(),
         }
     }
 
@@ -147,7 +147,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                 _ = reachability_ticker.tick() => self.compare_reachability(),
                 () = link_events.receive_events(&mut events) => {
                     for event in &events {
-                        self.clock_sender.handle_link_event(event, &self.inputs.manifest.borrow());
+                        self.clock_responder.handle_link_event(event, &self.inputs.manifest.borrow());
                     }
                     (events.drain(..).filter_map(|event| publisher.filter_event(event)))
                         .for_each(|event| self.handle_link_event(event));

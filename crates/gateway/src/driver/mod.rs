@@ -1,7 +1,7 @@
 //! The gateway process: starts the store, the replica, the links and the HTTP API.
 
 mod backup;
-mod clock_exchange;
+mod clock_queries;
 mod documents;
 mod edition_files;
 mod edition_loader;
@@ -26,8 +26,8 @@ use anyhow::Context;
 use frostproof_api::{ApiContext, ApiMetrics, EditionService, HttpConfig};
 use frostproof_distribution::{Publisher, Reloads, Subscriber};
 use frostproof_node::{
-    ClusterClock, ReloadSignal, disable_core_dumps, init_logging, lock_data_directory,
-    raise_open_file_limit, restart_process, serve_metrics, wait_for_shutdown,
+    ReloadSignal, disable_core_dumps, init_logging, lock_data_directory, raise_open_file_limit,
+    restart_process, serve_metrics, wait_for_shutdown,
 };
 use frostproof_protocol::{Manifest, PublicKey, get_public_key, wire::MAX_FRAME_BYTES};
 use frostproof_provision::load_signing_key;
@@ -124,8 +124,6 @@ async fn serve(
             "the manifest lists this gateway's key as replaced; it takes part only until it has left the voters"
         );
     }
-    let clock = Arc::new(ClusterClock::default());
-    replica_config.wall_clock = Some(Arc::new(clock_exchange::ReplicaClock(clock.clone())));
     let manifest = watch::Sender::new(editions.running);
     let witnesses = Arc::new(WitnessLinks::new(
         &node_key,

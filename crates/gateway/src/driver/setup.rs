@@ -129,7 +129,6 @@ pub(super) fn build_replica_config(
         listen: config.replication_listen,
         signing_key,
         cluster_id: Hash::digest(document.deployment_id.as_bytes()).0,
-        wall_clock: None,
         witnesses: None,
         settings: ReplicaSettings {
             // The other half lets pending requests finish after admission has stopped.

@@ -132,7 +132,6 @@ fn build_config(directory: &TempDir, other_peers: &[Peer]) -> ReplicaConfig {
         listen: ([127, 0, 0, 1], 0).into(),
         signing_key: build_key(0),
         cluster_id: [0; 32],
-        wall_clock: None,
         witnesses: None,
         settings: ReplicaSettings {
             segment_bytes: 16 << 10,

@@ -17,7 +17,7 @@ use super::connection::{ConnectionState, PeerConnection};
 use super::messages::{
     LINK_PROBE_ID, LinkIdentity, NOTIFICATION_ID, Request, Response, decode_frame, encode_frame,
 };
-use crate::config::{ReplicaSettings, WallClock};
+use crate::config::ReplicaSettings;
 use crate::membership::PublicKey;
 use crate::revoked_keys::RevokedKeys;
 
@@ -34,7 +34,6 @@ pub(crate) struct PeerDialer {
     pub link_identity: watch::Sender<Option<LinkIdentity>>,
     /// Neither dialed nor accepted, even while they are members.
     pub revoked_keys: watch::Sender<RevokedKeys>,
-    pub wall_clock: Option<Arc<dyn WallClock>>,
 }
 
 impl PeerDialer {
@@ -49,7 +48,6 @@ impl PeerDialer {
             connector,
             link_identity: watch::Sender::default(),
             revoked_keys: watch::Sender::default(),
-            wall_clock: None,
         }
     }
 
@@ -171,11 +169,6 @@ impl PeerDialer {
             match decode_frame(&frame) {
                 Ok((NOTIFICATION_ID, Response::ReadIndex(version))) => {
                     (state.feature_version).store(version as u32, Ordering::Relaxed);
-                }
-                Ok((NOTIFICATION_ID, Response::SnapshotChunk { offset, .. })) => {
-                    if let Some(clock) = &self.wall_clock {
-                        clock.handle_announced_time(link.get_peer_key(), offset);
-                    }
                 }
                 Ok((LINK_PROBE_ID, Response::Probe(probe))) => {
                     next_probe_at = (probe.incarnation.is_none())

@@ -278,18 +278,18 @@ pub(crate) struct AppliedBatch {
 }
 
 /// The first frames that a listener sends: its feature version, the frame for which release
-/// 0.3.0 waits before it sends `Request::Identify`, and its wall time.
-pub(crate) fn encode_announcements(unix_ms: Option<u64>) -> impl Iterator<Item = Bytes> {
-    let wall_time = unix_ms.map(|offset| Response::SnapshotChunk {
-        offset,
+/// 0.3.0 waits before it sends `Request::Identify`, and its wall time, which only that release reads.
+pub(crate) fn encode_announcements() -> impl Iterator<Item = Bytes> {
+    let wall_time = Response::SnapshotChunk {
+        offset: (std::time::UNIX_EPOCH.elapsed()).map_or(0, |elapsed| elapsed.as_millis() as u64),
         bytes: Bytes::new(),
-    });
+    };
     [
         Response::ReadIndex(FEATURE_VERSION.into()),
         Response::TransferAccepted,
+        wall_time,
     ]
     .into_iter()
-    .chain(wall_time)
     .map(|response| encode_frame(NOTIFICATION_ID, &response))
 }
 

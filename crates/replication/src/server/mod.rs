@@ -72,8 +72,7 @@ impl RequestServer {
             match event {
                 Some(LinkEvent::Connected(link)) => {
                     if self.peers.is_authorized(&link.get_peer_key()) {
-                        let clock = self.peers.dialer.wall_clock.as_ref();
-                        for frame in encode_announcements(clock.map(|clock| clock.get_unix_ms())) {
+                        for frame in encode_announcements() {
                             let _ = link.send(frame);
                         }
                     }

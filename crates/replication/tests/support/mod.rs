@@ -191,7 +191,6 @@ pub fn build_configs(directory: &Path, addresses: &[String]) -> Vec<ReplicaConfi
         listen: ([127, 0, 0, 1], 0).into(),
         signing_key: keys[node_index].clone(),
         cluster_id: [7; 32],
-        wall_clock: None,
         witnesses: None,
         settings: ReplicaSettings {
             retained_log_bytes: 128 << 10,
