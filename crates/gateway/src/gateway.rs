@@ -242,16 +242,12 @@ impl Gateway {
         };
         self.reports.record_message(context, sender, &message);
         match message {
-            CoordinatorToGateway::Heartbeat { ready_signer_count } => {
-                self.dispatcher
-                    .handle_heartbeat(context, index, ready_signer_count, None);
-            }
             CoordinatorToGateway::Status {
                 ready_signer_count,
                 credit,
             } => {
                 self.dispatcher
-                    .handle_heartbeat(context, index, ready_signer_count, Some(credit));
+                    .handle_heartbeat(context, index, ready_signer_count, credit);
             }
             _ if self.term.is_none() => {}
             CoordinatorToGateway::Signed {

@@ -62,8 +62,7 @@ impl Reports {
         coordinator.heard_period = Some((heard_since, now));
         let may_lack_links = now < heard_since + RECONNECT_PERIOD;
         match message {
-            CoordinatorToGateway::Heartbeat { ready_signer_count }
-            | CoordinatorToGateway::Status {
+            CoordinatorToGateway::Status {
                 ready_signer_count, ..
             } => coordinator.ready_signer_count = *ready_signer_count,
             CoordinatorToGateway::SlowSigners(signers) => {

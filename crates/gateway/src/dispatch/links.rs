@@ -72,20 +72,17 @@ impl Dispatcher {
         Some(index)
     }
 
-    /// `credit` is `None` for a coordinator of version 0.1.
     pub(crate) fn handle_heartbeat(
         &mut self,
         context: &Context,
         index: CoordinatorIndex,
         ready_signer_count: u32,
-        credit: Option<Credit>,
+        credit: Credit,
     ) {
         let state = &mut self.coordinators[index];
         state.record_heartbeat(context.now.monotonic);
-        if let Some(credit) = credit {
-            state.has_sent_status = true;
-            state.window.set_credit(credit);
-        }
+        state.has_sent_status = true;
+        state.window.set_credit(credit);
         self.has_new_credit = true;
         let had_ready_signers =
             std::mem::replace(&mut state.has_ready_signers, ready_signer_count > 0);

@@ -3,10 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use frostproof_gateway::{REACHABILITY_INTERVAL, Reachability};
-use frostproof_protocol::{
-    Manifest,
-    wire::{CoordinatorToGateway, SignerToGateway},
-};
+use frostproof_protocol::{Manifest, wire::SignerToGateway};
 
 use crate::{
     coordinator_model::{CoordinatorModel, Reply},
@@ -129,12 +126,7 @@ fn handover_for_a_coordinator_skips_no_follower_with_further_signers() {
     let mut leader = create_isolated_leader();
     let (now, shared) = (leader.get_now(), leader.coordinators[0]);
     leader.gateway.handle_connect(now, shared);
-    leader.send_as_coordinator(
-        shared,
-        CoordinatorToGateway::Heartbeat {
-            ready_signer_count: 0,
-        },
-    );
+    leader.send_heartbeat(shared, 0);
     let reports = vec![(1, create_report(1, true)), (2, create_report(2, false))];
     assert_eq!(
         (0..10).find_map(|_| compare_reports(&mut leader, reports.clone())),
@@ -161,8 +153,7 @@ fn unanswered_dispatches_cause_a_handover_only_if_their_coordinator_has_signers(
         }
         let successor = (0..60_000 / INTERVAL_MS).find_map(|_| {
             for key in leader.coordinators {
-                let heartbeat = CoordinatorToGateway::Heartbeat { ready_signer_count };
-                leader.send_as_coordinator(key, heartbeat);
+                leader.send_heartbeat(key, ready_signer_count);
             }
             compare_reports(&mut leader, vec![(1, report.clone())])
         });
@@ -176,7 +167,7 @@ fn leader_that_reads_late_does_not_hand_over() {
     leader.submit_request("group-1", "a", NO_DEADLINE);
     for key in leader.coordinators.repeat(5) {
         let ready_signer_count = 15;
-        leader.send_as_coordinator(key, CoordinatorToGateway::Heartbeat { ready_signer_count });
+        leader.send_heartbeat(key, ready_signer_count);
         leader.elapsed += Duration::from_millis(400);
         assert_eq!(
             compare_reports(&mut leader, vec![(1, report.clone())]),

@@ -29,6 +29,8 @@ pub struct Harness {
     pub is_answering_queries: bool,
     /// The members' answers to `QueryDecline`, by operator key.
     current_declines: HashMap<(PublicKey, DeclineQuery), CurrentDecline>,
+    /// The last credit that each coordinator granted.
+    credits: HashMap<PublicKey, Credit>,
     pub elapsed: Duration,
     pub wall_clock_offset_ms: u64,
     /// Applies to the gateway's own proposals.
@@ -89,6 +91,7 @@ impl Harness {
             outputs: Vec::new(),
             is_answering_queries: true,
             current_declines: HashMap::new(),
+            credits: HashMap::new(),
             elapsed: Duration::ZERO,
             wall_clock_offset_ms: 0,
             commit_delay: Duration::ZERO,
@@ -287,7 +290,23 @@ impl Harness {
         }
     }
 
+    /// Repeats the coordinator's last credit, or grants what the leader assumes at first.
+    pub fn send_heartbeat(&mut self, sender: PublicKey, ready_signer_count: u32) {
+        let credit = self.credits.get(&sender).copied().unwrap_or(Credit {
+            request_count: 1024,
+            size_bytes: u64::MAX,
+        });
+        let status = CoordinatorToGateway::Status {
+            ready_signer_count,
+            credit,
+        };
+        self.send_as_coordinator(sender, status);
+    }
+
     pub fn send_as_coordinator(&mut self, sender: PublicKey, message: CoordinatorToGateway) {
+        if let CoordinatorToGateway::Status { credit, .. } = message {
+            self.credits.insert(sender, credit);
+        }
         self.gateway
             .handle_coordinator_message(self.get_now(), sender, message);
         self.process_outputs();
@@ -304,12 +323,7 @@ impl Harness {
             self.elapsed += Duration::from_millis(1);
             for coordinator in self.coordinators {
                 if Some(coordinator) != self.paused_coordinator {
-                    self.send_as_coordinator(
-                        coordinator,
-                        CoordinatorToGateway::Heartbeat {
-                            ready_signer_count: 15,
-                        },
-                    );
+                    self.send_heartbeat(coordinator, 15);
                 }
             }
         }

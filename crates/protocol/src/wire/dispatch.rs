@@ -81,6 +81,8 @@ pub struct Dispatch {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum CoordinatorToGateway {
     Signed {
         request_id: RequestId,
@@ -95,16 +97,12 @@ pub enum CoordinatorToGateway {
     },
     /// A hint that fewer than t members are usable here, or that the queue is full. The gateway
     /// tries the next coordinator without waiting for its timeout.
-    Unable {
-        request_id: RequestId,
-    },
+    Unable { request_id: RequestId },
     /// Resent until acknowledged.
     Transcript(Box<Transcript>),
-    Heartbeat {
-        ready_signer_count: u32,
-    },
+    // Tag 4 was the heartbeat of release 0.1.0.
     /// The currently demoted signers, for display only.
-    SlowSigners(Vec<SlowSigner>),
+    SlowSigners(Vec<SlowSigner>) = 5,
     /// The heartbeat, which goes to every gateway, and at once on a new link. A coordinator is
     /// working if `ready_signer_count` is not zero.
     Status {
@@ -114,9 +112,7 @@ pub enum CoordinatorToGateway {
     },
     /// Ends the answer to [`GatewayToCoordinator::Leader`], after the recent results. Lists the
     /// requests that are still running, which the leader adopts or cancels.
-    Retained {
-        request_ids: Vec<RequestId>,
-    },
+    Retained { request_ids: Vec<RequestId> },
     /// Every set needs a member that is offline or has failed this request. Sent once per dispatch.
     /// The coordinator keeps the request, and retries it with backoff.
     Blocked {

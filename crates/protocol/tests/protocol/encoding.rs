@@ -283,3 +283,17 @@ fn strict_rule_rejects_a_small_order_key() {
     signature[32..].copy_from_slice(&one);
     assert!(verify_signature(&PublicKey(one), b"message", &Signature(signature)).is_err());
 }
+
+#[test]
+fn coordinator_messages_after_the_removed_heartbeat_keep_the_tags_of_release_0_3() {
+    use frostproof_protocol::wire::{CoordinatorToGateway, decode_message, encode_message};
+
+    let request_ids = Vec::new();
+    for (message, tag) in [
+        (CoordinatorToGateway::SlowSigners(Vec::new()), 5),
+        (CoordinatorToGateway::Retained { request_ids }, 7),
+    ] {
+        assert_eq!(encode_message(&message)[..], [tag, 0, 0, 0, 0]);
+        assert_eq!(decode_message(&[tag, 0, 0, 0, 0]).ok(), Some(message));
+    }
+}

@@ -50,7 +50,7 @@ pub(super) struct CoordinatorState {
     pub request_ids: BTreeSet<RequestId>,
     /// Whether it may still report requests and results that it kept from an earlier leader or link.
     pub may_report_retained: bool,
-    /// Whether it sends `Status`, and therefore `Retained`.
+    /// A link that has carried no `Status` may be dead, so no `Retained` is awaited on it.
     pub has_sent_status: bool,
     pub last_answer_at: Option<Duration>,
     /// When the last dispatch was sent whose lease ended without an answer.
@@ -176,7 +176,7 @@ impl Coordinators {
         })
     }
 
-    /// Counts only this term, since a coordinator of version 0.1 sends heartbeats only to the leader.
+    /// Counts only this term.
     pub(super) fn get_silence(&self, index: CoordinatorIndex, now: Duration) -> Duration {
         now.saturating_sub(
             self.term_started_at
