@@ -36,7 +36,7 @@ An independent model compared the limits that the manual of 0.2.0 admits with th
 | A member that cheats only for a colluding coordinator is never excluded. | No fix: no honest node receives the share. |
 | A share that came over 10 s after the timeouts led to no exclusion. | [Fixed](dropped-share-checks.md). |
 | A ban dismissed all open cases of its coordinator. | [Fixed](cases-after-a-ban.md). Such a case waits for every member's answer, and that entry shows why no rule keeps both promises there. |
-| A coordinator's crash loses the invalid shares that it has not reported. | Storing finished proofs is possible, not built. [No fix](shares-lost-with-a-coordinator.md) for shares in flight. `known_issue_coordinator_crash_loses_an_unreported_invalid_share` |
+| A coordinator's crash loses the invalid shares that it has not reported. | Storing finished proofs is possible, not built. [No fix](shares-lost-with-a-coordinator.md) for shares in flight. `request_is_signed_although_a_crash_loses_its_unreported_invalid_share` |
 | Two invalid shares that cancel go unnoticed. | Possible, not built. It takes a check of every share of every successful round: 9,000 a second at the peak, where the brief calls 10,000 a failure. The signature is valid, and no attempt is spoiled. |
 | Silence, delay, declines, unsigned garbage and a stalling coordinator are only routed around. | No fix: they leave no proof, and a slow member must never count as guilty. |
 
