@@ -49,3 +49,16 @@ fn version_only_increases_and_survives_a_restart_and_a_snapshot() {
     copy.install_snapshot(sink).unwrap();
     assert_eq!(copy.get_reader().get_command_version(), 2);
 }
+
+#[test]
+fn only_a_tick_needs_no_witness() {
+    let tick = Command::Tick {
+        expected_running_ms: u64::MAX,
+        elapsed_ms: 1000,
+        unix_ms: u64::MAX,
+    };
+    assert!(!Store::needs_witness(&tick.encode()));
+    assert!(Store::needs_witness(
+        &Command::RaiseCommandVersion(4).encode()
+    ));
+}

@@ -13,7 +13,7 @@ use std::{sync::Arc, time::Duration};
 
 use frostproof_protocol::{
     EditionHeader, Group, Manifest, PublicKey, Signed, SigningKey, get_public_key,
-    wire::{Checkpoint, CheckpointRecord, WitnessMessage},
+    wire::{Checkpoint, CheckpointRecord, MAX_HEADER_BYTES, WitnessMessage},
 };
 use frostproof_provision::{publication::RegistryKeys, summarize_names};
 use frostproof_replication::{History, WitnessObjection};
@@ -118,7 +118,10 @@ impl WitnessMonitor {
         let record = CheckpointRecord {
             gateway_key: get_public_key(&self.node_key),
             checkpoint: Signed::sign(checkpoint, &self.node_key),
-            header: self.edition.header.clone(),
+            // A witness closes the link after a longer message.
+            header: (self.edition.header.clone()).filter(|header| {
+                borsh::object_length(header).is_ok_and(|length| length <= MAX_HEADER_BYTES)
+            }),
         };
         Some((recipients, WitnessMessage::Store(record.into())))
     }

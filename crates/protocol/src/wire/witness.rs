@@ -11,8 +11,9 @@ const FRAME_TAG: u8 = u8::MAX - 1;
 
 /// A witness keeps the checkpoints of this many gateway keys.
 pub const MAX_CHECKPOINT_COUNT: usize = 8;
-/// Leaves room for a header with a hundred gateways and stolen keys.
-pub const MAX_CHECKPOINT_BYTES: usize = 16 << 10;
+/// Leaves room for a hundred gateways and stolen keys.
+pub const MAX_HEADER_BYTES: usize = 15 << 10;
+const MAX_CHECKPOINT_BYTES: usize = MAX_HEADER_BYTES + 1024;
 
 /// A leader's statement that the log is committed up to `index`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

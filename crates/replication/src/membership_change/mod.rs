@@ -44,6 +44,8 @@ pub(crate) struct MembershipDriver<'a> {
     committed_end_indexes: VecDeque<u64>,
     /// Each dials only its entry's address.
     address_checks: Vec<(Peer, PeerConnection)>,
+    /// At the last check.
+    awaits_witnesses: bool,
 }
 
 impl<'a> MembershipDriver<'a> {
@@ -64,6 +66,7 @@ impl<'a> MembershipDriver<'a> {
             witnesses,
             committed_end_indexes: VecDeque::new(),
             address_checks: Vec::new(),
+            awaits_witnesses: false,
         }
     }
 
@@ -109,6 +112,13 @@ impl<'a> MembershipDriver<'a> {
         };
         self.update_address_checks(&membership, &committed, &prepared);
         let observation = self.observe_members(&metrics, membership, committed, prepared);
+        if !std::mem::replace(&mut self.awaits_witnesses, observation.awaits_witnesses)
+            && self.awaits_witnesses
+        {
+            tracing::info!(
+                "an added gateway votes only once a coordinator and the threshold of a group's members have stored a checkpoint"
+            );
+        }
         if let Some(preparation) = preparation {
             (preparation.verdict).send_modify(|verdict| *verdict = observation.check_preparation());
         }

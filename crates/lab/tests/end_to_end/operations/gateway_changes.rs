@@ -60,7 +60,7 @@ fn remove_gateway(document: &mut ManifestDocument, name: &str) -> GatewayEntry {
 }
 
 /// Waits until the voters are the gateways of the cluster's manifest.
-async fn wait_for_voters(cluster: &TestCluster) -> Result<()> {
+pub async fn wait_for_voters(cluster: &TestCluster) -> Result<()> {
     let manifest = read_manifest(&cluster.cluster.manifest)?;
     let expected: BTreeSet<_> = (manifest.get_document().gateways.iter())
         .map(|entry| entry.name.clone())
@@ -74,7 +74,7 @@ async fn wait_for_voters(cluster: &TestCluster) -> Result<()> {
 
 /// Gives `node` a copy of the cluster's manifest file, as on a separate machine, so that it gets
 /// later editions only by delivery.
-fn copy_manifest(cluster: &TestCluster, node: &Node) -> Result<()> {
+pub fn copy_manifest(cluster: &TestCluster, node: &Node) -> Result<()> {
     let path = node.config.with_file_name("manifest.json");
     fs::copy(&cluster.cluster.manifest, path)?;
     let config = fs::read_to_string(&node.config)?;
@@ -128,7 +128,7 @@ fn replace_gateways(document: &mut ManifestDocument, nodes: &[NewNode], removed_
 }
 
 /// Starts `nodes` with an edition that adds them and removes `removed_names`, and then publishes it.
-async fn change_gateways(
+pub async fn change_gateways(
     cluster: &TestCluster,
     nodes: &[NewNode],
     removed_names: &[&str],
@@ -162,7 +162,7 @@ fn edit_config(node: &Node, edit: impl FnOnce(&mut toml::Table)) -> Result<()> {
 }
 
 /// The new key then runs as the node `name` again, whose HTTP address the clients know.
-async fn rekey_gateway(cluster: &TestCluster, name: &str) -> Result<()> {
+pub async fn rekey_gateway(cluster: &TestCluster, name: &str) -> Result<()> {
     let successors = [NewNode::create(cluster, &format!("{name}b"), name)?];
     change_gateways(cluster, &successors, &[name]).await?;
     wait_for_removal(cluster, name).await?;

@@ -1,14 +1,23 @@
-//! Rollbacks of a majority of the gateways' disks, which only the witnesses can detect.
+//! Rollbacks that the gateways' own disks cannot show: of a majority, or to before a change of the gateways.
 
 use std::fs;
 
+use anyhow::Result;
 use frostproof::cluster::NodeRole;
 use frostproof_client::{Client, ClientOptions};
 use frostproof_gateway::{declare_lost, restore_backup, skip_witnesses};
-use frostproof_lab::harness::{WAIT_TIMEOUT, wait_until};
+use frostproof_lab::{
+    directory::{NodeSettings, Topology},
+    harness::{WAIT_TIMEOUT, wait_until},
+};
 use serde_json::json;
 
-use super::dead_gateway::{load_config, wait_for_log_line};
+use super::{
+    dead_gateway::{load_config, wait_for_log_line},
+    gateway_changes::{change_gateways, copy_manifest, rekey_gateway, wait_for_voters},
+    is_request_stored,
+    registry::NewNode,
+};
 use crate::support::{TestCluster, create_request};
 
 const GATEWAYS: [&str; 3] = ["gateway-0", "gateway-1", "gateway-2"];
@@ -32,8 +41,8 @@ fn list_witnesses(cluster: &TestCluster) -> Vec<&str> {
         .concat()
 }
 
-/// Signs until each witness has written three checkpoints. The leader sent the last one after the
-/// confirmation of the first.
+/// Signs until each witness has written three checkpoints. They are a second apart at a signer, so the
+/// leader has recorded by then that members are witnesses.
 async fn wait_for_checkpoints(cluster: &TestCluster, client: &Client) {
     let read_checkpoints = |name: &&str| {
         let data_dir = &cluster.cluster.get_node(name).unwrap().data_dir;
@@ -186,4 +195,53 @@ async fn declaration_overrides_the_witnesses_only_if_it_accepts_the_loss() {
     cluster.wait_until_ready().await.unwrap();
     wait_for_checkpoints(&cluster, &cluster.client).await;
     assert_eq!(cluster.reap_exited_nodes(), [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_gateway_that_is_rolled_back_to_before_the_growth_stays_closed() -> Result<()> {
+    let topology = Topology {
+        gateways: 1,
+        ..Topology::default()
+    };
+    let cluster = TestCluster::start_with(&topology, NodeSettings::new(), json!([])).await;
+    let first = cluster.cluster.get_node(GATEWAYS[0])?;
+    let nodes = [GATEWAYS[1], GATEWAYS[2]]
+        .map(|name| NewNode::create(&cluster, name, &first.name).unwrap());
+    copy_manifest(&cluster, first)?;
+    let manifest_path = first.config.with_file_name("manifest.json");
+    let first_manifest = fs::read(&manifest_path)?;
+    cluster.back_up_disk(&first.name).await?;
+    cluster.restart_node(&first.name)?;
+    cluster.wait_until_ready().await?;
+    change_gateways(&cluster, &nodes, &[]).await?;
+    wait_for_voters(&cluster).await?;
+    let signed = cluster
+        .client
+        .sign(&create_request("group-0", "after the growth"), WAIT_TIMEOUT)
+        .await?;
+
+    kill_nodes(&cluster, &GATEWAYS);
+    cluster.restore_disk(&first.name)?;
+    fs::write(&manifest_path, first_manifest)?;
+    start_blocked_gateways(&cluster, &GATEWAYS[..1], VETO_TEXT).await;
+
+    fs::copy(&cluster.cluster.manifest, &manifest_path)?;
+    restart_nodes(&cluster, &GATEWAYS);
+    cluster.wait_until_ready().await?;
+    assert!(is_request_stored(&cluster.client, &signed.id).await);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn emptied_gateway_rejoins_after_both_of_its_first_peers_were_rekeyed() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    copy_manifest(&cluster, cluster.cluster.get_node(GATEWAYS[0])?)?;
+    cluster.restart_node(GATEWAYS[0])?;
+    cluster.wait_until_ready().await?;
+    for name in &GATEWAYS[1..] {
+        rekey_gateway(&cluster, name).await?;
+    }
+    cluster.wipe_node(GATEWAYS[0])?;
+    cluster.restart_node(GATEWAYS[0])?;
+    cluster.wait_until_ready().await
 }
