@@ -47,6 +47,14 @@ pub(crate) fn decode_armor_blocks(label: &str, text: &str) -> Option<Vec<Vec<u8>
     .collect()
 }
 
+/// Returns the packets of each intact armored block of `text`, whatever surrounds it.
+pub(crate) fn find_armor_blocks(label: &str, text: &str) -> Vec<Vec<u8>> {
+    let first_line = format!("-----BEGIN {label}-----");
+    (text.split_inclusive(&format!("-----END {label}-----")))
+        .filter_map(|part| decode_armor(label, &part[part.rfind(&first_line)?..]))
+        .collect()
+}
+
 fn decode_armor(label: &str, text: &str) -> Option<Vec<u8>> {
     let block = (text
         .trim()

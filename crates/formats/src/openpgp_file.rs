@@ -55,6 +55,11 @@ fn parse_packets(mut input: &[u8], max_count: usize) -> Option<Vec<Packet>> {
     (input.is_empty() && !packets.is_empty()).then_some(packets)
 }
 
+fn parse_signature_packets(block: &[u8]) -> Option<Vec<Packet>> {
+    parse_packets(block, MAX_SIGNATURE_COUNT)
+        .filter(|packets| (packets.iter()).all(|packet| packet.type_id == SIGNATURE_TYPE_ID))
+}
+
 /// Returns the packets of each armored block, or all of a binary file.
 fn decode_blocks(label: &str, bytes: &[u8]) -> Option<Vec<Vec<u8>>> {
     match is_armored(bytes) {
@@ -112,13 +117,26 @@ impl OpenpgpFile {
             cleartext,
             is_armored: is_armored(bytes),
             blocks: (blocks.iter())
-                .map(|block| parse_packets(block, MAX_SIGNATURE_COUNT))
+                .map(|block| parse_signature_packets(block))
                 .collect::<Option<_>>()?,
         };
         (file.list_packets().count() <= MAX_SIGNATURE_COUNT
-            && (file.list_packets()).all(|packet| packet.type_id == SIGNATURE_TYPE_ID)
             && file.get_created_unix_seconds().is_some())
         .then_some(file)
+    }
+
+    /// Reads a file that [`Self::parse`] rejects as the cleartext, if any, and one block of all its
+    /// intact armored signatures. So a repair deletes no other party's signature.
+    pub fn recover(bytes: &[u8]) -> Option<Self> {
+        let text = String::from_utf8_lossy(trim_text(bytes));
+        let (cleartext, armor) = text.split_at(match text.starts_with(CLEARTEXT_PREFIX) {
+            true => text.find("\n-----")? + 1,
+            false => 0,
+        });
+        let mut blocks = find_armor_blocks(SIGNATURE_LABEL, armor);
+        blocks.retain(|block| parse_signature_packets(block).is_some());
+        let armor = encode_armor(SIGNATURE_LABEL, &blocks.concat());
+        Self::parse([cleartext, &armor].concat().as_bytes())
     }
 
     fn list_packets(&self) -> impl Iterator<Item = &Packet> {

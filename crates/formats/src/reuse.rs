@@ -41,7 +41,10 @@ impl DatedSignature {
 
 impl ExistingSignature {
     pub fn parse(bytes: Vec<u8>) -> Option<Self> {
-        let content = SignatureFile::parse(&bytes).ok()?.0;
+        let content = match SignatureFile::parse(&bytes) {
+            Ok(file) => file.0,
+            Err(_) => Content::Openpgp(OpenpgpFile::recover(&bytes)?),
+        };
         Some(Self { bytes, content })
     }
 

@@ -216,6 +216,36 @@ fn cleartext_signature_is_verified_and_kept_beside_another() {
 }
 
 #[test]
+fn repair_of_an_openpgp_file_removes_unsigned_text_and_keeps_the_signatures() {
+    for is_cleartext in [false, true] {
+        let statement = create_document(is_cleartext, "-----BEGIN PGP SIGNATURE-----");
+        let (own, other) = (
+            sign_statement(statement.clone()),
+            create_other_packets(&statement).remove(1),
+        );
+        let expected_packets = [remove_armor(&own), other.clone()].concat();
+        let (other, literal_data) = (add_armor(&other), add_armor(&[0xcb, 1, b'b']));
+        let with_comment = own.replace(
+            "SIGNATURE-----\n\n",
+            "SIGNATURE-----\nComment: unsigned\n\n",
+        );
+        for file in [
+            format!("{own}unsigned\n{other}"),
+            format!("{with_comment}{other}unsigned\n"),
+            format!("{own}{}{other}", &other[..100]),
+            format!("{own}{literal_data}{other}"),
+        ] {
+            verify_text(&file, "-----BEGIN PGP SIGNATURE-----").unwrap_err();
+            let repaired = reuse_file(file.as_bytes(), &statement).unwrap().bytes;
+            let repaired = String::from_utf8(repaired).unwrap();
+            verify_text(&repaired, "-----BEGIN PGP SIGNATURE-----").unwrap();
+            assert_eq!(remove_armor(&repaired), expected_packets);
+            assert!(!repaired.contains("unsigned"), "{repaired}");
+        }
+    }
+}
+
+#[test]
 fn replacement_of_an_openpgp_signature_keeps_the_others() {
     let statement = create_document(false, "signed");
     let other = create_other_packets(&statement).pop().unwrap();
