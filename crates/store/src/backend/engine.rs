@@ -252,6 +252,11 @@ impl Engine {
         self.keyspace.flush(false).map_err(io::Error::other)
     }
 
+    #[cfg(test)]
+    pub(super) fn count_sealed_memtables(&self) -> usize {
+        self.keyspace.sealed_memtable_count()
+    }
+
     /// Reads every value of the first locator page that ends at or after `sequence`.
     pub(super) fn verify_values(&self, sequence: u64) -> io::Result<Option<ScrubStep>> {
         let _epoch = self.lock_epoch().clone();

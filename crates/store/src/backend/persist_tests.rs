@@ -41,6 +41,17 @@ fn persist_fails_if_its_table_cannot_be_written() {
     assert!(persist_key(&engine, 1).is_err());
 }
 
+/// Each repetition is a race that a worker would have to win.
+#[test]
+fn persist_leaves_no_memtable_to_a_worker() {
+    let directory = tempfile::tempdir().unwrap();
+    let engine = Engine::open(directory.path()).unwrap();
+    for sequence in 0..16 {
+        persist_key(&engine, sequence).unwrap();
+        assert_eq!(engine.count_sealed_memtables(), 0);
+    }
+}
+
 /// fjall halts writes at 30 tables that await a compaction.
 #[test]
 fn tables_of_frequent_persists_are_compacted() {
