@@ -25,6 +25,15 @@ It is looked up first, so a cancelled file's digest is not signed again, and a s
 **Restores.** A backup cannot know of a later cancellation, so a restore refuses what is pending as `restored`. Keeping those requests would need a record outside the lost cluster.
 Both clients of 0.3.0 read the code as a string.
 
+**Declared losses.** `declare-lost --accept-data-loss` had the same bug, which an independent check showed: the one intact disk held the request, and only the lost ones its cancellation.
+
+| option | result |
+| --- | --- |
+| The new leader proposes the refusals | Dispatch would have to wait for that commit, and submissions race with it. The store would need a record of the last incarnation. |
+| Every replica applies `RefusePending` with the first entry of a higher incarnation | Chosen. No leader acts before it has applied that entry. The entry has no time, so such a refusal bears the time of its acceptance. |
+
+A restore applies the same command. A lost revocation revives its token. Revoking all tokens, as a restore does, would stop every pipeline after each such declaration, so the operator is told to repeat it.
+
 **Cost,** in look-ups for a new file:
 
 | format | plain, before and after | `--retry-refused`, before and after |

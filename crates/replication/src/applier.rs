@@ -101,6 +101,7 @@ trait DynStateMachine: Send {
     fn load_history(&self) -> io::Result<History>;
     fn store_history(&mut self, history: &History) -> io::Result<()>;
     fn is_witness_needed(&self, command: &[u8]) -> bool;
+    fn build_loss_command(&self) -> Option<Bytes>;
     fn create_view(&mut self) -> io::Result<Box<dyn SnapshotSource>>;
     fn create_sink(&mut self) -> io::Result<Box<dyn SnapshotSink>>;
     fn replace_state(&mut self, sink: Box<dyn Any>) -> io::Result<()>;
@@ -141,6 +142,10 @@ impl<S: StateMachine> DynStateMachine for S {
 
     fn is_witness_needed(&self, command: &[u8]) -> bool {
         S::needs_witness(command)
+    }
+
+    fn build_loss_command(&self) -> Option<Bytes> {
+        S::create_loss_command()
     }
 
     fn create_view(&mut self) -> io::Result<Box<dyn SnapshotSource>> {
@@ -337,6 +342,7 @@ impl Applier {
             .get_applied_state()
             .map(|state| state.membership)
             .unwrap_or_default();
+        let mut previous_log_id = self.get_applied_log_id();
         let mut commands = Vec::new();
         let mut command_counts = Vec::with_capacity(entries.len());
         let mut history = self.0.history.lock();
@@ -354,7 +360,17 @@ impl Applier {
             if needs_witness {
                 (self.0.last_change_index).store(entry.log_id.index, Ordering::Relaxed);
             }
+            let starts_incarnation =
+                previous_log_id
+                    .replace(entry.log_id)
+                    .is_some_and(|previous| {
+                        previous.ballot.get_incarnation() < entry.log_id.ballot.get_incarnation()
+                    });
             match entry.payload {
+                // A leader's first entry. That of a restore is a membership, which its own commands follow.
+                Payload::Blank if starts_incarnation => {
+                    commands.extend(machine.build_loss_command())
+                }
                 Payload::Blank | Payload::BeginTerm(_) => {}
                 Payload::Commands(batch) => commands.extend_from_slice(&batch.0),
                 Payload::VoterIds(ids) => {

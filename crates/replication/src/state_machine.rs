@@ -54,6 +54,12 @@ pub trait StateMachine: Send + 'static {
         true
     }
 
+    /// Returns the command that every replica applies with the first entry after an operator has
+    /// declared a loss of committed entries, and so before the new leader acts.
+    fn create_loss_command() -> Option<Bytes> {
+        None
+    }
+
     /// Returns a view of the current state in constant time.
     fn create_snapshot(&mut self) -> io::Result<Self::Snapshot>;
 

@@ -9,8 +9,8 @@ use itertools::Itertools;
 
 use crate::{
     BanRecord, CaseAnswers, CaseKey, CaseRecord, Command, ExclusionRecord, GroupBinding, MemberKey,
-    Outcome, Request, RequestHeader, RequestOrigin, RequestResult, Response, StoreEvent,
-    StoreReader, Totals,
+    Outcome, RefusalCode, Request, RequestHeader, RequestOrigin, RequestResult, Response,
+    StoreEvent, StoreReader, Totals,
     checkpoint::check_command_version,
     keys::{Key, Table, append_sequence},
     records::StoredHeader,
@@ -127,6 +127,7 @@ impl Applier<'_> {
             Command::InEdition { digest, command } => {
                 return self.apply_in_edition(digest, *command);
             }
+            Command::RefusePending { unix_ms } => self.refuse_pending_requests(unix_ms)?,
             Command::SetRetention(policy) => return self.set_retention(policy),
             Command::PruneExpired {
                 end_sequence,
@@ -267,6 +268,34 @@ impl Applier<'_> {
             outcome: Arc::new(outcome),
         });
         Ok(true)
+    }
+
+    fn refuse_pending_requests(&mut self, unix_ms: u64) -> io::Result<bool> {
+        if self.command_version < 4 {
+            return Ok(false);
+        }
+        // The working set holds the state before this batch.
+        let working_set = self.reader.lock();
+        let earlier_requests =
+            (working_set.pending_order.values()).map(|id| &working_set.pending[id].request);
+        let new_requests = self.events.iter().filter_map(|event| match event {
+            StoreEvent::Accepted { request, .. } => Some(request),
+            _ => None,
+        });
+        let requests = earlier_requests.chain(new_requests).cloned().collect_vec();
+        drop(working_set);
+        let mut is_changed = false;
+        for request in requests {
+            let outcome = Outcome {
+                finished_at_unix_ms: unix_ms.max(request.header.accepted_at_unix_ms),
+                result: RequestResult::Refused {
+                    code: RefusalCode::Restored,
+                    detail: "the request was pending in the data that remained after a loss, and may have been cancelled or signed later".to_owned(),
+                },
+            };
+            is_changed |= self.finish_request(request.header.id, outcome, true)?;
+        }
+        Ok(is_changed)
     }
 
     fn find_pending_sequence(&self, request_id: &RequestId) -> io::Result<Option<u64>> {

@@ -148,6 +148,12 @@ pub enum Command {
         token_hash: Hash,
         unix_ms: u64,
     },
+    /// Refuses each pending request as `restored`, since a lost entry may have cancelled it. No
+    /// outcome is dated before its request's acceptance. Ignored below version 4. It is not
+    /// idempotent, so it is never proposed: a restore and the start of an incarnation apply it.
+    RefusePending {
+        unix_ms: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -222,6 +222,11 @@ impl StateMachine for Store<DiskBackend> {
             || !matches!(borsh::from_slice(command), Ok(Command::Tick { .. }))
     }
 
+    /// The replicas share no clock at that entry.
+    fn create_loss_command() -> Option<Bytes> {
+        Some(Command::RefusePending { unix_ms: 0 }.encode())
+    }
+
     fn create_snapshot(&mut self) -> io::Result<Snapshot> {
         Ok(Snapshot {
             view: self.backend.create_view(),

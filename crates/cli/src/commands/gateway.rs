@@ -17,6 +17,10 @@ of three gateways, the other two disks must be intact. Otherwise acknowledged re
 A lost gateway can return only with an empty data directory. Until it does, or leaves the manifest, a later start
 without a leader needs a new declaration.";
 
+const LOSS_NOTICE: &str = "\
+Once all gateways are upgraded from 0.3.0, this also refuses the pending requests with the code `restored`.
+Revocations may be lost: check `frostproof tokens list`, and revoke those tokens again.";
+
 const RESTORE_NOTICE: &str = "\
 Lost: every later request and outcome. A pipeline that repeats one gets a second, different signature.
 Requests that were pending are refused with the code `restored`. Any of them may have been cancelled later.
@@ -66,7 +70,7 @@ pub enum GatewayCommand {
         /// The lost gateways, as the manifest names them
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
-        /// Continue although a remaining disk was found empty, damaged or rolled back
+        /// Continue although a remaining disk was found empty, damaged or rolled back, and refuse the pending requests
         #[arg(long)]
         accept_data_loss: bool,
     },
@@ -124,6 +128,9 @@ impl GatewayCommand {
             } => {
                 gateway::declare_lost(&Config::load(node.config)?, names, accept_data_loss).await?;
                 eprintln!("{DECLARATION_NOTICE}");
+                if accept_data_loss {
+                    eprintln!("{LOSS_NOTICE}");
+                }
             }
         }
         Ok(())

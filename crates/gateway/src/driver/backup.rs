@@ -16,10 +16,7 @@ use frostproof_provision::{ManifestUpdate, load_signing_key, read_loaded_serial}
 use frostproof_replication::{
     ReplicaConfig, SnapshotSink, SnapshotSource, StateMachine, Witnesses,
 };
-use frostproof_store::{
-    COMMAND_VERSION, Command, EditionCommands, Outcome, RefusalCode, RequestResult, Store,
-    StoreEvent, StoreReader,
-};
+use frostproof_store::{COMMAND_VERSION, Command, EditionCommands, Store, StoreReader};
 use tempfile::NamedTempFile;
 use tokio::sync::watch;
 
@@ -205,7 +202,9 @@ pub async fn restore_source(
                 .into_iter()
                 .flat_map(EditionCommands::into_sequence),
         )
-        .chain(create_refusal_commands(&reader))
+        .chain([Command::RefusePending {
+            unix_ms: get_unix_ms(),
+        }])
         .map(|command| command.encode())
         .collect()
     };
@@ -270,24 +269,6 @@ fn describe_earlier_manifest(serial: u64, committed_serial: u64) -> String {
     format!(
         "the manifest has serial {serial}, but the cluster had reached serial {committed_serial}: install the latest manifest on every gateway"
     )
-}
-
-/// Refuses each pending request, since the source cannot know of a later cancellation.
-fn create_refusal_commands(reader: &StoreReader) -> impl Iterator<Item = Command> {
-    let outcome = Outcome {
-        finished_at_unix_ms: get_unix_ms(),
-        result: RequestResult::Refused {
-            code: RefusalCode::Restored,
-            detail: "the request was pending in the restored data, and may have been cancelled or signed later".to_owned(),
-        },
-    };
-    (reader.subscribe().initial_events.into_iter()).filter_map(move |event| match event {
-        StoreEvent::Accepted { request, .. } => Some(Command::Finish {
-            request_id: request.header.id,
-            outcome: outcome.clone(),
-        }),
-        _ => None,
-    })
 }
 
 fn install_restored_directories(staging: StagingDirectory, data_dir: &Path) -> anyhow::Result<()> {

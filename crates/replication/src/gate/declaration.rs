@@ -151,7 +151,7 @@ impl Declarations {
             .find(|(_, key, probe)| probe.record.is_incomplete && is_voter(*key));
         if let Some((name, ..)) = incomplete.filter(|_| !accepts_data_loss) {
             return reject(format!(
-                "the disk of {name} was found empty or damaged, so acknowledged requests may exist only on the lost machine; repeat with --accept-data-loss to continue without them"
+                "the disk of {name} was found empty or damaged, so acknowledged requests, cancellations and token revocations may exist only on the lost machine; repeat with --accept-data-loss to continue without them and refuse the pending requests, and then repeat recent revocations"
             ));
         }
 

@@ -122,6 +122,40 @@ fn ages_start_after_the_next_tick() {
 }
 
 #[test]
+fn loss_refuses_the_pending_requests_of_any_batch_from_version_4() {
+    let requests =
+        ["earlier", "cancelled", "new", "later"].map(|key| create_request("g", key, b""));
+    let refusal = Command::RefusePending { unix_ms: 0 };
+    let (_directory, mut store) = open_store();
+    let commands = [
+        Command::RaiseCommandVersion(3),
+        create_accept(&requests[0]),
+        create_accept(&requests[1]),
+        refusal.clone(),
+    ];
+    assert_eq!(apply(&mut store, &commands)[3], Response::Unchanged);
+    let commands = [
+        Command::RaiseCommandVersion(4),
+        create_cancellation(&requests[1]),
+        create_accept(&requests[2]),
+        refusal,
+        create_accept(&requests[3]),
+    ];
+    apply(&mut store, &commands);
+    let codes = requests.map(|request| {
+        let stored = store.get_reader().get_request(&request.header.id).unwrap();
+        match stored.unwrap().outcome?.result {
+            RequestResult::Refused { code, .. } => Some(code.as_str()),
+            RequestResult::Signed { .. } => panic!("no request is signed"),
+        }
+    });
+    assert_eq!(
+        codes,
+        [Some("restored"), Some("cancelled"), Some("restored"), None]
+    );
+}
+
+#[test]
 fn state_does_not_depend_on_the_batches() {
     let requests = ["a", "b", "c"].map(|key| create_request("g", key, b""));
     let token = create_token(1, 0, 1000);

@@ -12,7 +12,7 @@ use super::{
     dead_gateway::{load_config, wait_for_log_line},
     procedures::is_request_stored,
 };
-use crate::support::{TestCluster, create_request};
+use crate::support::{TestCluster, accept_rollback, create_request};
 
 const GATEWAYS: [&str; 3] = ["gateway-0", "gateway-1", "gateway-2"];
 
@@ -158,6 +158,46 @@ async fn restore_refuses_a_request_that_was_cancelled_after_the_backup() {
     );
     let replacement = create_request("group-0", "replacement");
     client.sign(&replacement, WAIT_TIMEOUT).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accepted_loss_refuses_a_request_whose_cancellation_is_lost() {
+    let cluster = TestCluster::start(json!([])).await;
+    let coordinators = Vec::from_iter(cluster.list_node_names(NodeRole::Coordinator));
+    for name in &coordinators {
+        cluster.kill_node(name).unwrap();
+    }
+    let create_client = |urls: &[String]| {
+        Client::new(ClientOptions::new(urls, Some(&cluster.cluster.token))).unwrap()
+    };
+    let urls = &cluster.cluster.gateway_urls;
+    let (survivor, others) = (create_client(&urls[..1]), create_client(&urls[1..]));
+    // This call needs command version 4.
+    survivor.set_retention(None).await.unwrap();
+    let request = create_request("group-0", "withdrawn");
+    let id = others.submit(&request, WAIT_TIMEOUT).await.unwrap();
+    survivor.find_request(&id, WAIT_TIMEOUT).await.unwrap();
+    cluster.kill_node(GATEWAYS[0]).unwrap();
+    others.cancel_request(&id).await.unwrap();
+
+    for name in &GATEWAYS[1..] {
+        cluster.kill_node(name).unwrap();
+    }
+    cluster.wipe_node(GATEWAYS[1]).unwrap();
+    for name in &coordinators {
+        cluster.restart_node(name).unwrap();
+    }
+    accept_rollback(&cluster).await.unwrap();
+    // The others apply the request and the refusal from their copies of the log.
+    for client in [&survivor, &others] {
+        let result = client.sign(&request, WAIT_TIMEOUT).await;
+        assert!(
+            matches!(&result, Err(Error::Refused { code, .. }) if code == "restored"),
+            "{result:?}"
+        );
+    }
+    let replacement = create_request("group-0", "replacement");
+    survivor.sign(&replacement, WAIT_TIMEOUT).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
