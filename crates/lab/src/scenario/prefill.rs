@@ -100,6 +100,9 @@ impl<'a> History<'a> {
         eprintln!("stored them in {:.0?}", started_at.elapsed());
         for gateway in gateways.filter(|node| node.config.exists()) {
             copy_directory(&first.data_dir, &gateway.data_dir).await?;
+            // A gateway refuses a directory that names another's key. None has voted yet.
+            let key_path = gateway.data_dir.join("log/key");
+            std::fs::remove_file(&key_path).with_context(|| key_path.display().to_string())?;
         }
         // Otherwise the kernel writes the copies back during the measurement.
         Ok(rustix::fs::syncfs(File::open(&first.data_dir)?)?)
