@@ -12,7 +12,7 @@ write that file, or keeps it inside `data_dir`, refuses an edition that adds pee
 only logs the failure: with an old list it waits and never leads alone, and a revocation must not be blocked. A start repairs the file too.
 
 **Second fix.** If the whole machine, with its `manifest`, returns to the time when it was the only gateway, nothing on it can tell. Its peers can, but it refused their keys.
-They now send it a [notice](../docs/internals/replication.md#notices) under a key derived from the incarnation, and a gateway without peers waits a second for one.
+They now send it a notice under a key derived from the incarnation, and a gateway without peers waits a second for one.
 It then fetches the signed edition and recovers as any stale disk does. After a later notice it exits. Such a gateway has elected itself in terms that it also
 used in the real history, so equal log ids can hold different commands; the gate now compares its last entry's payload, and refuses it.
 

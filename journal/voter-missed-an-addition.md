@@ -6,7 +6,7 @@
 
 **Cause.** It accepted only the keys of its log and its manifest, and fetched editions only from those gateways.
 
-**Fix.** The added gateways send it a [notice](../docs/internals/replication.md#notices) with their addresses. It subscribes to them, and accepts their keys once it has loaded an edition that the registry has signed.
+**Fix.** The added gateways send it a notice with their addresses. It subscribes to them, and accepts their keys once it has loaded an edition that the registry has signed.
 
 **Rejected.** Trusting the members in a notice: a stolen gateway knows the key of notices, and could name itself.
 
