@@ -20,7 +20,7 @@ use crate::{
     directory::{RECORDS_DIRECTORY_NAME, read_time_zero},
     harness::StartOptions,
     hooks::{Chain, HookContext},
-    network::FaultyConnector,
+    network::{FaultyConnector, RedirectingConnector, parse_redirect},
     records::create_file_sink,
     regions::is_near_signer,
 };
@@ -93,6 +93,9 @@ pub struct NodeArguments {
     /// The directory that holds the rules for link faults
     #[arg(long, requires = "name", conflicts_with = "crash_points")]
     link_rules: Option<PathBuf>,
+    /// Dial TARGET in place of the manifest's ADDRESS
+    #[arg(long, value_name = "ADDRESS=TARGET", value_parser = parse_redirect)]
+    redirect: Vec<(String, String)>,
     /// From this node to each region
     #[arg(long, requires = "link_rules", value_delimiter = ',')]
     region_round_trips_us: Vec<u64>,
@@ -175,6 +178,7 @@ impl NodeArguments {
                 round_trip: Duration::try_from_secs_f64(round_trip_ms / 1000.0)?,
             }),
         };
+        let connector = RedirectingConnector::wrap_connector(connector, &self.redirect);
         let Some(directory) = &self.link_rules else {
             return Ok(connector);
         };

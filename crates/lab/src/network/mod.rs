@@ -3,6 +3,7 @@
 //! The dialing end of each link relays its bytes under the rules of a file in the cluster's
 //! directory. A node does so in its own process, and clients connect through a proxy.
 
+mod redirect;
 mod relay;
 mod rules;
 
@@ -20,6 +21,7 @@ use frostproof_protocol::Manifest;
 use frostproof_transport::{BoxedStream, Connector, StreamFuture, TcpConnector, bind_tcp_listener};
 use tokio::{net::TcpStream, task::JoinSet};
 
+pub use redirect::{RedirectingConnector, parse_redirect};
 use relay::{CHUNK_BYTES, Link};
 use rules::RuleFile;
 pub use rules::{

@@ -64,6 +64,7 @@ impl FaultCluster {
         let edit_command = |node: &Node, command: Vec<String>| {
             let mut edited = library.wrap_command(node, command);
             edited.push(format!("--crash-points={}", path.display()));
+            edited.extend(network.node_arguments[&node.name].iter().cloned());
             let index = node.name.strip_prefix("signer-");
             let round_trip =
                 index.and_then(|index| options.round_trips_ms.get(index.parse::<usize>().unwrap()));

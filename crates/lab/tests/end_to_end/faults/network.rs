@@ -1,10 +1,10 @@
 //! A TCP proxy on every link between two nodes of a test cluster.
 
-use std::{fs, net::Ipv4Addr, sync::Arc};
+use std::{collections::HashMap, net::Ipv4Addr, sync::Arc};
 
 use anyhow::Result;
 use frostproof::cluster::{Cluster, Node, NodeRole};
-use frostproof_provision::{read_manifest, save_manifest};
+use frostproof_provision::read_manifest;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
@@ -35,6 +35,8 @@ struct State {
 pub struct Network {
     state: watch::Sender<State>,
     proxies: JoinSet<()>,
+    /// By node name, the arguments that make it dial its proxies.
+    pub node_arguments: HashMap<String, Vec<String>>,
 }
 
 #[derive(Clone)]
@@ -46,50 +48,40 @@ struct Route {
 }
 
 impl Network {
-    /// Gives each node a manifest in which the addresses of its peers are those of its proxies.
     pub async fn create(cluster: &Cluster) -> Result<Self> {
         let mut network = Self {
             state: watch::Sender::default(),
             proxies: JoinSet::new(),
+            node_arguments: HashMap::new(),
         };
+        let manifest = read_manifest(&cluster.manifest)?;
         for node in &cluster.nodes {
-            let mut config: toml::Table = fs::read_to_string(&node.config)?.parse()?;
-            let source = node
-                .config
-                .with_file_name(config["manifest"].as_str().unwrap());
-            let mut document = read_manifest(&source)?.get_document().clone();
-            for entry in &mut document.gateways {
+            for entry in &manifest.get_document().gateways {
                 let address = match node.role {
-                    NodeRole::Gateway => &mut entry.replication_address,
-                    _ => &mut entry.address,
+                    NodeRole::Gateway => &entry.replication_address,
+                    _ => &entry.address,
                 };
                 network.insert_proxy(node, &entry.name, address).await?;
             }
-            for entry in &mut document.coordinators {
+            for entry in &manifest.get_document().coordinators {
                 if node.role == NodeRole::Signer {
                     network
-                        .insert_proxy(node, &entry.name, &mut entry.address)
+                        .insert_proxy(node, &entry.name, &entry.address)
                         .await?;
                 }
             }
-            save_manifest(node.config.with_file_name("proxied.json"), &document)?;
-            config["manifest"] = "proxied.json".into();
-            fs::write(&node.config, config.to_string())?;
         }
         Ok(network)
     }
 
-    async fn insert_proxy(
-        &mut self,
-        dialer: &Node,
-        listener: &str,
-        address: &mut String,
-    ) -> Result<()> {
+    async fn insert_proxy(&mut self, dialer: &Node, listener: &str, address: &str) -> Result<()> {
         let socket = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+        (self.node_arguments.entry(dialer.name.clone()).or_default())
+            .push(format!("--redirect={address}={}", socket.local_addr()?));
         let route = Route {
             dialer: dialer.name.clone(),
             listener: listener.to_owned(),
-            address: std::mem::replace(address, socket.local_addr()?.to_string()),
+            address: address.to_owned(),
             state: self.state.subscribe(),
         };
         self.proxies.spawn(async move {
