@@ -54,7 +54,7 @@ With three restarts the safe runs have 1.2 to 1.9 million states, and are `--ign
 
 ## Tests that changed
 
-- Three tests rolled back all disks to lose evidence or requests on purpose. They now accept the loss with a declaration, and keep their verdicts.
+- Four tests rolled back all disks to lose evidence or requests on purpose. They now accept the loss with a declaration, and keep their verdicts.
 - A restored cluster had a lower term than the old one in one test. It now has a higher one, since the witnesses report the old one's.
 - A script that emptied a gateway after both of its peers were re-keyed used the earlier order of publication. It is now `emptied_gateway_rejoins_after_both_of_its_first_peers_were_rekeyed`.
 - The tests of forks no longer expect a fork to stop when it meets its peers. They still expect that neither side takes an entry of the other. Those of notices and of the record of removed learners went with their mechanisms.

@@ -8,6 +8,7 @@ use frostproof_lab::{
 use serde_json::json;
 
 use super::{create_cheaters, create_request, exhaust_group, run_command};
+use crate::support::accept_rollback;
 use crate::{faults::processes::assert_history_is_stored, support::TestCluster};
 
 /// Sends SIGTERM, and requires exit status 0.
@@ -134,12 +135,8 @@ async fn backup_of_a_follower_restores_the_cluster() {
     for name in &gateways {
         cluster.wipe_node(name).unwrap();
     }
-    // Any gateway can take the archive, not only the one that it came from.
-    run_command("tar", &[&"-C", get_data_dir(&leader), &"-xf", &archive]).unwrap();
-    for name in &gateways {
-        cluster.restart_node(name).unwrap();
-    }
-    cluster.wait_until_ready().await.unwrap();
+    run_command("tar", &[&"-C", get_data_dir(follower), &"-xf", &archive]).unwrap();
+    accept_rollback(&cluster).await.unwrap();
 
     assert_history_is_stored(&cluster).await;
     for url in &cluster.cluster.gateway_urls {
