@@ -211,3 +211,149 @@ impl FileReports {
         matches!(self.0.get(key), Some(Some(files)) if files.digest == manifest.get_digest())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use frostproof_evidence::fixture::{Fixture, derive_node_key};
+    use frostproof_protocol::{FormerGateway, RequesterEntry, get_public_key};
+    use frostproof_replication::AppliedPosition;
+    use frostproof_store::Store;
+
+    use super::*;
+
+    fn derive_key(index: u8) -> PublicKey {
+        get_public_key(&derive_node_key(&format!("gateway-{index}")))
+    }
+
+    fn build_manifest(serial: u64, indexes: &[u8], stolen_indexes: &[u8]) -> Arc<Manifest> {
+        let gateways = indexes.iter().map(|index| GatewayEntry {
+            name: format!("gateway-{index}").parse().unwrap(),
+            key: derive_key(*index),
+            address: format!("gateway-{index}:7000"),
+            replication_address: format!("gateway-{index}:7001"),
+        });
+        let requesters = stolen_indexes.iter().map(|index| RequesterEntry {
+            name: format!("gateway-{index}").parse().unwrap(),
+            key: derive_key(*index),
+            retired: true,
+            former_gateway: Some(FormerGateway::Stolen),
+        });
+        let document = ManifestDocument {
+            serial,
+            gateways: gateways.collect(),
+            requesters: requesters.collect(),
+            ..Fixture::new(1, 3, 2, 3)
+                .manifest
+                .get_document()
+                .copy_header()
+        };
+        Arc::new(Manifest::new(document).unwrap())
+    }
+
+    fn sign_edition(manifest: &Arc<Manifest>, key_name: &str) -> Edition {
+        let key = derive_node_key(key_name);
+        Edition {
+            manifest: manifest.clone(),
+            signatures: Some(Signatures::sign(manifest, &key)),
+            header_signature: Some(Signed::sign(manifest.build_edition_header(), &key).signature),
+        }
+    }
+
+    fn commit_edition(edition: &Edition) -> StoredEdition {
+        let mut store = Store::create_in_memory();
+        let commands = edition
+            .create_commands(None)
+            .unwrap()
+            .into_sequence()
+            .collect();
+        let position = AppliedPosition {
+            index: 1,
+            metadata: Vec::new(),
+        };
+        store.apply_commands(commands, position).unwrap();
+        store.get_reader().read_edition().unwrap().unwrap()
+    }
+
+    fn load_edition(stored: &StoredEdition, local_manifests: &[&Arc<Manifest>]) -> Result<Edition> {
+        let registry_key = get_public_key(&derive_node_key("registry"));
+        let registry_keys = RegistryKeys::new("registry.pub".into(), vec![registry_key]);
+        Edition::from_committed(stored, local_manifests, Ok(registry_keys))
+    }
+
+    #[test]
+    fn committed_edition_needs_the_pinned_key_or_an_equal_file() {
+        let [manifest, other] = [&[0][..], &[0, 1]].map(|indexes| build_manifest(2, indexes, &[]));
+        let signed = sign_edition(&manifest, "registry");
+        let loaded = load_edition(&commit_edition(&signed), &[&other]).unwrap();
+        assert_eq!(loaded.build_signed_header(), signed.build_signed_header());
+        assert_eq!(loaded.signatures, signed.signatures);
+
+        let forged = sign_edition(&manifest, "intruder");
+        let forged_header = Edition {
+            header_signature: forged.header_signature,
+            ..signed.clone()
+        };
+        for edition in [forged, forged_header, manifest.clone().into()] {
+            let stored = commit_edition(&edition);
+            assert!(load_edition(&stored, &[&other]).is_err());
+            assert_eq!(
+                load_edition(&stored, &[&manifest]).unwrap().signatures,
+                None
+            );
+        }
+
+        let mut mislabeled = commit_edition(&signed);
+        mislabeled.head.digest = other.get_digest();
+        assert!(load_edition(&mislabeled, &[]).is_err());
+        (mislabeled.head.digest, mislabeled.head.serial) = (manifest.get_digest(), 3);
+        assert!(load_edition(&mislabeled, &[&manifest]).is_err());
+    }
+
+    #[test]
+    fn only_new_signatures_commit_the_same_edition_again() {
+        let manifest = build_manifest(2, &[0], &[]);
+        let signed = sign_edition(&manifest, "registry");
+        let stored = commit_edition(&signed);
+        for (edition, expected) in [
+            (sign_edition(&manifest, "successor"), true),
+            (signed, false),
+            (manifest.into(), false),
+        ] {
+            assert_eq!(edition.create_commands(Some(&stored)).is_some(), expected);
+        }
+    }
+
+    #[test]
+    fn edition_keeps_a_gateway_unless_it_lists_one_as_stolen() {
+        let current = build_manifest(1, &[0, 1], &[]);
+        check_successor(&current, &build_manifest(2, &[1, 2], &[])).unwrap();
+        check_successor(&current, &build_manifest(2, &[2], &[0])).unwrap();
+        let error = check_successor(&current, &build_manifest(2, &[2], &[])).unwrap_err();
+        assert!(error.to_string().contains("keeps no gateway"), "{error}");
+    }
+
+    #[test]
+    fn file_is_proposed_by_a_majority_and_the_first_edition_by_all_voters() {
+        let [manifest, other] = [2, 1].map(|serial| build_manifest(serial, &[0, 1, 2], &[]));
+        let [same, different] = [&manifest, &other].map(|manifest| {
+            Some(GatewayFiles {
+                digest: manifest.get_digest(),
+                registry_keys: Vec::new(),
+            })
+        });
+        let decide = |reports: &[&Option<GatewayFiles>], voter_count| {
+            let keys = (0..).map(derive_key);
+            let reports = FileReports(keys.zip(reports.iter().copied().cloned()).collect());
+            let voter_keys = Vec::from_iter((0..voter_count).map(derive_key));
+            [FileReports::is_installed, FileReports::is_unanimous]
+                .map(|check| check(&reports, &manifest, &voter_keys))
+        };
+        assert_eq!(decide(&[&same, &same, &same], 3), [true, true]);
+        assert_eq!(decide(&[&same, &same], 3), [true, false]);
+        assert_eq!(decide(&[&same], 3), [false, false]);
+        assert_eq!(decide(&[&same, &same, &different], 3), [false, false]);
+        assert_eq!(decide(&[&same, &same, &None], 3), [false, false]);
+        assert_eq!(decide(&[&same, &same, &same, &different], 4), [true, false]);
+        assert_eq!(decide(&[&same, &same, &same], 2), [true, false]);
+    }
+}

@@ -43,7 +43,7 @@ pub(super) struct EditionLoader {
     pub publisher: Arc<Publisher>,
     pub subscriber: Arc<Subscriber>,
     pub reloads: Reloads,
-    pub manifest: watch::Receiver<Arc<Manifest>>,
+    pub manifest: watch::Sender<Arc<Manifest>>,
     pub state: watch::Sender<LoadState>,
     pub source: ManifestSource,
     /// That of the replica's first list of peers, which may not be committed.
@@ -234,7 +234,11 @@ impl EditionLoader {
         }
         self.publisher
             .set_committed_edition(&manifest, edition.signatures);
-        reload.finish(Ok(manifest));
+        match Arc::ptr_eq(&manifest, &running) {
+            // The leader's refusals by this edition have waited for its commit.
+            true => self.manifest.send_modify(|_| ()),
+            false => reload.finish(Ok(manifest)),
+        }
         Ok(())
     }
 

@@ -151,7 +151,7 @@ async fn serve(
         publisher: publisher.clone(),
         subscriber: subscriber.clone(),
         reloads,
-        manifest: manifest.subscribe(),
+        manifest: manifest.clone(),
         state: watch::Sender::default(),
         source: editions.source,
         initial_serial,

@@ -4,6 +4,7 @@ use std::{fs, sync::Arc};
 
 use frostproof_check::Checker;
 use frostproof_client::{Client, ClientOptions, Error, ManifestStatus};
+use frostproof_dealer::{DealerOptions, Deployment};
 use frostproof_evidence::parse_bundle_json;
 use frostproof_gateway::{Edition, write_backup};
 use frostproof_lab::{
@@ -11,7 +12,7 @@ use frostproof_lab::{
     harness::{WAIT_TIMEOUT, wait_until},
 };
 use frostproof_node::get_unix_ms;
-use frostproof_protocol::{Manifest, Signed, get_public_key};
+use frostproof_protocol::{Manifest, ManifestDocument, Signed, get_public_key};
 use frostproof_provision::{
     load_signing_key, publication::Signatures, read_manifest, save_manifest,
 };
@@ -149,15 +150,62 @@ async fn unsigned_edition_in_the_log_runs_nowhere_and_is_replaced_by_hand() -> a
     cluster.sign_release("group-0", 1).await
 }
 
-/// Gives the node `name` serial 2 as a file, publishes other content under that serial, and returns
-/// the status once every node has reported it. The gateways hold no trace of the first edition.
-async fn publish_beside_installed_edition(name: &str) -> ManifestStatus {
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_gateway_whose_file_redefines_a_group_serves_only_the_committed_key()
+-> anyhow::Result<()> {
     let cluster = TestCluster::start(json!([])).await;
-    let first = sign_edition(&cluster, |document| document.groups[0].formats.truncate(1)).unwrap();
+    cluster.sign_release("group-0", 1).await?;
+    let other = Deployment::generate(&DealerOptions {
+        seed: 1234,
+        ..DealerOptions::default()
+    })?;
+    let redefined = sign_edition(&cluster, |document| {
+        let (group, other) = (&mut document.groups[0], &other.document.groups[0]);
+        (group.group_key, group.members) = (other.group_key, other.members.clone());
+    })?;
+    replace_with_own_file(&cluster, "gateway-2", &redefined.manifest);
+
+    let http = frostproof_lab::http::create_client_builder().build()?;
+    let fetch_key = async |index: usize| {
+        let url = format!(
+            "{}/v1/groups/group-0/public-key",
+            cluster.cluster.gateway_urls[index]
+        );
+        let response = http.get(url).send().await?;
+        anyhow::Ok((response.status().as_u16(), response.text().await?))
+    };
+    let expected = fetch_key(0).await?;
+    let wait_for_answer = async |text: &str| {
+        let has_answer = async || {
+            let Ok(answer) = fetch_key(2).await else {
+                return Ok(None);
+            };
+            assert!(answer.0 == 503 || answer == expected, "{answer:?}");
+            Ok(answer.1.contains(text).then_some(()))
+        };
+        wait_until(text, has_answer).await
+    };
+    wait_for_answer("manifest_mismatch").await?;
+    let list_result = http.get(format!("{}/v1/groups", cluster.cluster.gateway_urls[2]));
+    assert_eq!(
+        list_result
+            .bearer_auth(&cluster.cluster.token)
+            .send()
+            .await?
+            .status(),
+        503
+    );
+    // The first edition is unsigned until then.
+    publish_edition(&cluster, |document| document.serial = 1).await?;
+    wait_for_answer(&expected.1).await
+}
+
+/// Restarts the node `name` with an empty disk and `document` as its `manifest` file.
+fn replace_with_own_file(cluster: &TestCluster, name: &str, document: &ManifestDocument) {
     let node = cluster.cluster.get_node(name).unwrap();
     cluster.kill_node(name).unwrap();
     cluster.wipe_node(name).unwrap();
-    save_manifest(node.config.with_file_name("manifest.json"), &first.manifest).unwrap();
+    save_manifest(node.config.with_file_name("manifest.json"), document).unwrap();
     let config = fs::read_to_string(&node.config).unwrap();
     fs::write(
         &node.config,
@@ -165,6 +213,14 @@ async fn publish_beside_installed_edition(name: &str) -> ManifestStatus {
     )
     .unwrap();
     cluster.restart_node(name).unwrap();
+}
+
+/// Gives the node `name` serial 2 as a file, publishes other content under that serial, and returns
+/// the status once every node has reported it. The gateways hold no trace of the first edition.
+async fn publish_beside_installed_edition(name: &str) -> ManifestStatus {
+    let cluster = TestCluster::start(json!([])).await;
+    let first = sign_edition(&cluster, |document| document.groups[0].formats.truncate(1)).unwrap();
+    replace_with_own_file(&cluster, name, &first.manifest);
     publish_edition(&cluster, |_| ()).await.unwrap();
     let get_status = async || {
         let status = cluster.client.get_manifest_status().await?;
