@@ -221,3 +221,11 @@ tests:
       - {series: 'frostproof_gateway_groups{instance="b",spare_members="2"}', values: 1x40}
       - {series: 'frostproof_gateway_offline_gateways{instance="b"}', values: 1x40}
     promql_expr_test: [{expr: ALERTS, eval_time: 40m, exp_samples: []}]
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_damaged_values{instance="a"}', values: 0x40 1x40}
+    alert_rule_test: [{eval_time: 40m, alertname: FrostproofDamagedValues}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofDamagedValues",alertstate="firing"})
+        eval_time: 80m
+        exp_samples: [{value: 1}]

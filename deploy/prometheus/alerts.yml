@@ -74,6 +74,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} rejects new requests for lack of disk space"
           description: "Grow the file system, or set a period with frostproof retention."
+      - alert: FrostproofDamagedValues
+        expr: frostproof_gateway_damaged_values > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} stores damaged requests that no peer has supplied"
+          description: "Connect a gateway that has them, or restore a backup. A read of one stops this gateway."
       - alert: FrostproofRequestsRejected
         expr: sum(rate(frostproof_http_rejected_requests_total{status=~"429|503"}[5m])) > 0
         for: 10m

@@ -13,6 +13,7 @@ mod operator;
 mod peer_links;
 mod peers;
 mod retention;
+mod scrub;
 mod setup;
 mod staging;
 mod state_metrics;
@@ -32,7 +33,7 @@ use frostproof_node::{
 use frostproof_protocol::{Manifest, PublicKey, get_public_key, wire::MAX_FRAME_BYTES};
 use frostproof_provision::load_signing_key;
 use frostproof_replication::Replica;
-use frostproof_store::Store;
+use frostproof_store::{Scrubber, Store};
 use frostproof_transport::{Authorizer, Identity, LinkOptions, spawn_listener};
 use prometheus_client::registry::Registry;
 use tokio::{
@@ -109,6 +110,7 @@ async fn serve(
     let store =
         Store::open(&config.data_dir.join(STATE_DIRECTORY_NAME)).with_context(describe_failure)?;
     let reader = store.get_reader();
+    let scrubber = Scrubber::new(&store);
     let mut damage = pin!(store.wait_for_damage());
     let files = EditionFiles::new(&config);
     let build_config =
@@ -196,6 +198,8 @@ async fn serve(
         data_dir: config.data_dir.clone(),
         min_free_disk_bytes: config.http.admission.min_free_disk_bytes,
     }));
+    let scrub = scrub::ScrubTask::new(scrubber, replica.clone(), &mut registry);
+    tokio::spawn(scrub.run(reader.get_totals().accepted_count));
     let registry = Arc::new(registry);
     let _metrics_server = match config.metrics_listen {
         Some(listen) => {

@@ -1,13 +1,14 @@
 //! Full, blocked and failing disks.
 
-use std::{fs, time::Duration};
+use std::{fs, os::unix::fs::FileExt, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use frostproof::cluster::NodeRole;
 use frostproof_lab::{
     faults::preload::set_sync_delay, harness::wait_until, http::create_client_builder,
 };
 use frostproof_provision::{read_loaded_serial, read_manifest};
+use rustix::process::Signal;
 
 use super::cluster::{DiskState, FaultCluster};
 
@@ -214,4 +215,41 @@ async fn node_with_a_full_disk_restarts_with_an_unrecorded_edition() {
         cluster.expect_progress().await
     };
     cluster.run_and_check(restart_nodes).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_value_is_replaced_with_the_copy_of_a_peer() {
+    const PAYLOAD_KEY: &str = "_type";
+    let cluster = FaultCluster::start().await;
+    let damage_value = async {
+        let name = cluster.list_gateways().await?.swap_remove(1);
+        let state_directory = cluster.cluster.get_node(&name)?.data_dir.join("state");
+        let find_payload = async || {
+            for generation in fs::read_dir(&state_directory)? {
+                let path = generation?.path().join("values/0000000000");
+                let content = fs::read(&path).unwrap_or_default();
+                let mut windows = content.windows(PAYLOAD_KEY.len());
+                if let Some(offset) = windows.position(|bytes| bytes == PAYLOAD_KEY.as_bytes()) {
+                    return Ok(Some((path, offset as u64)));
+                }
+            }
+            Ok(None)
+        };
+        wait_until("the value is stored", find_payload).await?;
+        // A gateway that is killed may write its last values again from the log.
+        cluster.supervise(|supervisor| supervisor.send_signal(&name, Signal::TERM))?;
+        cluster.wait_for_exit(&name).await?;
+        let (path, offset) = find_payload().await?.context("the value is gone")?;
+        (fs::File::options().write(true).open(path)?).write_all_at(b"?", offset)?;
+        cluster.restart_nodes(&[&name]).await?;
+        let is_repaired = async || {
+            let is_logged = cluster
+                .read_log(&name)?
+                .contains("replaced a damaged value");
+            Ok(find_payload().await?.filter(|_| is_logged))
+        };
+        ensure!(wait_until("the value is repaired", is_repaired).await?.1 == offset);
+        Ok(())
+    };
+    cluster.run_and_check(damage_value).await;
 }
