@@ -14,8 +14,10 @@ One entry for each key decision, with its options, figures and failures.
 | [baseline](baseline.md) | The baseline |
 | [batching](batching.md) | Batching |
 | [boot-gate](boot-gate.md) | The boot gate |
+| [bound-rounds](bound-rounds.md) | An exclusion waited for members that could not object |
 | [canonical-encoding](canonical-encoding.md) | Canonical encoding and the bundle file |
 | [case-contents](case-contents.md) | A case carries only the accused envelope |
+| [ci-time](ci-time.md) | The time of CI |
 | [client-hedging](client-hedging.md) | Hedging in the clients |
 | [client-retries](client-retries.md) | Retries in the client and in `frostproof sign` |
 | [commit-batching](commit-batching.md) | What a commit costs, and when to start one |
@@ -28,6 +30,7 @@ One entry for each key decision, with its options, figures and failures.
 | [cpu-per-signature](cpu-per-signature.md) | CPU per signature |
 | [design-review](design-review.md) | Design review before release 0.1 |
 | [development-clusters](development-clusters.md) | Ports and process lifetime of development clusters |
+| [editions-in-the-log](editions-in-the-log.md) | Editions of the manifest are committed to the log |
 | [exclusion-delay](exclusion-delay.md) | The time from an invalid share to its exclusion |
 | [failed-fsync](failed-fsync.md) | Recovery after a failed fsync |
 | [failure-detection](failure-detection.md) | Noticing a failed or slow leader |
@@ -53,6 +56,7 @@ One entry for each key decision, with its options, figures and failures.
 | [large-payload-backlog](large-payload-backlog.md) | A backlog of large payloads |
 | [large-releases](large-releases.md) | Large releases and other groups |
 | [leader-task](leader-task.md) | The leader's task |
+| [learners-before-the-edition](learners-before-the-edition.md) | Learners come before the edition |
 | [log-engine](log-engine.md) | The Raft log and the commit path |
 | [long-history](long-history.md) | A history of 20 million requests |
 | [manifest-delivery](manifest-delivery.md) | Delivering manifests |
@@ -63,11 +67,14 @@ One entry for each key decision, with its options, figures and failures.
 | [openpgp-and-minisign](openpgp-and-minisign.md) | OpenPGP and minisign |
 | [operations](operations.md) | The console, metrics and backups |
 | [overload](overload.md) | Overload |
+| [partial-enrollment](partial-enrollment.md) | A group starts before all members have enrolled |
 | [performance-of-0.1.0](performance-of-0.1.0.md) | Performance of release 0.1.0 |
 | [performance-of-0.2.0](performance-of-0.2.0.md) | Performance of release 0.2.0 on one machine |
 | [provisioning](provisioning.md) | From key packages to a manifest |
 | [proxy](proxy.md) | Failover for callers that do not hedge |
 | [recovery-times](recovery-times.md) | Recovery after partitions and restarts |
+| [refused-links](refused-links.md) | Links below version 3 are refused |
+| [region-and-bulk-scenarios](region-and-bulk-scenarios.md) | Scenarios for regions and for a catalogue |
 | [lossy-links](lossy-links.md) | Lossy links: jitter looked like queueing |
 | [retry-feedback](retry-feedback.md) | Timeouts that follow the queueing |
 | [restart-beside-a-dead-peer](restart-beside-a-dead-peer.md) | Restarting while a peer is dead |
@@ -79,11 +86,14 @@ One entry for each key decision, with its options, figures and failures.
 | [self-check](self-check.md) | What the self-check reads |
 | [share-judge](share-judge.md) | The share judge |
 | [share-verifications](share-verifications.md) | Share verifications per exclusion |
+| [signed-headers-between-gateways](signed-headers-between-gateways.md) | Signed headers between gateways |
 | [signer-cpu](signer-cpu.md) | The signer's CPU time |
 | [isolation](isolation.md) | Withheld large packages, the stall after an outage, T17 and T10 |
 | [isolation-profiles](isolation-profiles.md) | Where one group's burst delays the others |
 | [token-lease](token-lease.md) | Confirming a token without a lease |
+| [tracing-a-token](tracing-a-token.md) | Tracing a leaked token |
 | [unapproved-requesters](unapproved-requesters.md) | An unapproved requester and its group's circuit |
+| [unknown-is-not-zero](unknown-is-not-zero.md) | The status says what it does not know |
 | [signer-fairness](signer-fairness.md) | Sharing a signer among coordinators and groups |
 | [signer-policy](signer-policy.md) | Which declines are signed |
 | [signer-regression](signer-regression.md) | Why the signers cost more than in 0.1.0 |
@@ -94,10 +104,12 @@ One entry for each key decision, with its options, figures and failures.
 | [store-cpu](store-cpu.md) | The store's CPU time, and a filter of request ids |
 | [strict-signature-rule](strict-signature-rule.md) | One strict Ed25519 rule |
 | [test-strictness](test-strictness.md) | Do the tests fail without their fixes? |
+| [time-in-the-log](time-in-the-log.md) | Time is in the log |
 | [token-authority](token-authority.md) | Where a token's authority is decided |
 | [transport](transport.md) | Links between nodes |
 | [upgrade](upgrade.md) | Upgrading a running 0.1.0 |
 | [value-log](value-log.md) | Requests leave the LSM tree |
+| [witnesses](witnesses.md) | Signers and coordinators witness the log |
 | [zone-loss-on-many-machines](zone-loss-on-many-machines.md) | The zone-loss wave on 400 and 500 machines, with a profile |
 | [zone-loss-on-one-machine](zone-loss-on-one-machine.md) | Zone loss on one machine |
 | [zone-loss-on-separate-machines](zone-loss-on-separate-machines.md) | Zone loss on separate machines |
@@ -124,6 +136,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [arguments-skipped-by-name](arguments-skipped-by-name.md) | `sign` and `verify` skipped files by name alone |
 | [attempts-across-coordinators](attempts-across-coordinators.md) | A cheater spoiled ten attempts of one request |
 | [audit-damage-as-torn-write](audit-damage-as-torn-write.md) | A zeroed sector in the audit log passed as a torn write |
+| [audit-log-quota](audit-log-quota.md) | A coordinator could fill a signer's disk |
 | [audit-search-of-incomplete-names](audit-search-of-incomplete-names.md) | `audit search --name` missed subjects after the 16th |
 | [audit-second-requester](audit-second-requester.md) | The audit log omitted a statement's second requester |
 | [backend-specific-fault-test](backend-specific-fault-test.md) | A fault test failed on processors without AVX-512 IFMA |
@@ -177,6 +190,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [exclusion-without-enrollment](exclusion-without-enrollment.md) | An exclusion without an enrollment could not be checked |
 | [exit-error-breaks-json-log](exit-error-breaks-json-log.md) | The last line of a JSON log was plain text |
 | [expired-token-keeps-connection](expired-token-keeps-connection.md) | An expired token protected a connection from eviction |
+| [failed-output](failed-output.md) | Setup commands aborted on a failed write, and dumped their keys |
 | [failed-write-of-a-fence](failed-write-of-a-fence.md) | A failed declaration stopped the cluster at a later restart |
 | [failover-missed-the-healthy-gateway](failover-missed-the-healthy-gateway.md) | Retries alternated between two failing gateways |
 | [follower-kept-refusals](follower-kept-refusals.md) | A follower kept the refusals of a corrected edition |
@@ -201,6 +215,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [large-request-caused-an-election](large-request-caused-an-election.md) | A request of 8 MiB caused an election |
 | [large-requests-were-resent](large-requests-were-resent.md) | Large requests were resent without end |
 | [large-round-counters](large-round-counters.md) | A round counter that JSON tools change |
+| [last-write-of-a-sole-voter](last-write-of-a-sole-voter.md) | Damage to a sole voter's last write |
 | [late-bundle-was-not-returned](late-bundle-was-not-returned.md) | A bundle that arrived after a restored leader's listing was not returned |
 | [leader-with-an-earlier-edition](leader-with-an-earlier-edition.md) | A leader with an earlier edition stopped all signing |
 | [learner-issues-by-its-own-clock](learner-issues-by-its-own-clock.md) | A learner issued a token's lifetime by its own clock |
@@ -227,6 +242,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [one-file-delayed-the-others](one-file-delayed-the-others.md) | Some files of a `sign` command delayed the others |
 | [openpgp-rerun-did-not-reattach](openpgp-rerun-did-not-reattach.md) | An `openpgp` rerun signed a cancelled release |
 | [options-dropped-silently](options-dropped-silently.md) | `verify` and `sign` dropped an option silently |
+| [other-parties-openpgp-signatures](other-parties-openpgp-signatures.md) | A second OpenPGP signature failed `verify`, and a rerun deleted it |
 | [oversized-bundle](oversized-bundle.md) | A bundle that fitted no frame |
 | [path-of-a-later-release](path-of-a-later-release.md) | `manifest publish` stopped at a gateway of 0.1.0 |
 | [paused-gateway-confirms-a-stale-time](paused-gateway-confirms-a-stale-time.md) | A paused gateway backdated cancellations although all clocks were correct |
@@ -285,6 +301,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [retired-group-enrolled-unseen](retired-group-enrolled-unseen.md) | `manifest enroll` accepted a retired group unseen |
 | [retired-requester-left-requests-pending](retired-requester-left-requests-pending.md) | Requests of a retired client key stayed pending for a day |
 | [retired-signer-misses-its-edition](retired-signer-misses-its-edition.md) | A retired signer does not receive the edition that retires it |
+| [retirement-without-its-successor](retirement-without-its-successor.md) | An edition retired a group and left out its successor |
 | [retry-joins-earlier-hook-runs](retry-joins-earlier-hook-runs.md) | A retry was refused by the hook runs of an earlier request |
 | [retry-refused-and-cancellation](retry-refused-and-cancellation.md) | `sign --retry-refused` undid a cancellation, or was ignored |
 | [retry-replaces-its-own-refusal](retry-replaces-its-own-refusal.md) | `sign --retry-refused` replaced its own refusals |

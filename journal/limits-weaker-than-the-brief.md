@@ -7,21 +7,21 @@ An independent model compared the limits that the manual of 0.2.0 admits with th
 
 | limit | state |
 | --- | --- |
-| Stale disks on a majority of gateways lose requests unnoticed. So does a rollback of a single gateway. | No fix while a majority suffices to commit: every copy may be gone, and an old disk is a valid earlier state. |
-| So does a rollback of a gateway's disk and manifest to when it was the only one, or of all gateways of an earlier list. | [Partly fixed](editions-rolled-back-with-the-disk.md): its peers tell it. No fix while none of them reaches it. |
-| A single gateway takes damage to its last write for an incomplete write, and drops it. | Nothing can recover the only copy. Detection is possible, not built: a second synced write before each acknowledgement would tell the two apart. |
+| Stale disks on a majority of gateways lose requests unnoticed. So does a rollback of a single gateway. | No fix while a majority suffices to commit: every copy may be gone, and an old disk is a valid earlier state. Since then, [witnesses](witnesses.md) detect most such rollbacks. |
+| So does a rollback of a gateway's disk and manifest to when it was the only one, or of all gateways of an earlier list. | [Partly fixed](editions-rolled-back-with-the-disk.md): its peers tell it. No fix while none of them reaches it. Since replaced by [witnesses](witnesses.md). |
+| A single gateway takes damage to its last write for an incomplete write, and drops it. | Nothing can recover the only copy. Detection is possible, not built: a second synced write before each acknowledgement would tell the two apart. Since [built](last-write-of-a-sole-voter.md). |
 | `declare-lost` can lose requests if another disk was rolled back. | No fix: the two disks may have held the only copies. [The model](restart-beside-a-dead-peer.md) shows the loss. The command refuses if it finds a disk empty or damaged. |
 | That declaration ends when the other gateways restart. | Possible, not built, and a lasting one would prolong the risk above. |
 | With one of three or two of five gateways dead, or one dead while all others restart, a restart stops the cluster until an operator acts. | No safe fix while a disk may be stale: in [the model](restart-beside-a-dead-peer.md), skipping the dead peer loses a commit. For one dead of five, skipping is safe if at most one disk is stale; that weaker guarantee was not adopted. |
-| Such a restart also waits for a listed gateway that has never run. | Not fixed. A stale disk cannot tell it from one that has joined since, and a rule that omitted it [lost requests](omitted-gateway-had-joined.md). |
+| Such a restart also waits for a listed gateway that has never run. | Not fixed. A stale disk cannot tell it from one that has joined since, and a rule that omitted it [lost requests](omitted-gateway-had-joined.md). Since then, a gateway [runs before its edition](learners-before-the-edition.md). |
 | If the leader dies within a membership change and only a leaving voter has its last entries, no election succeeds. | [Fixed](leaving-voter-blocked-the-election.md): that voter relays them, unless its peers have already voted for a higher ballot. Letting it campaign [loses a commit](membership.md). |
-| One of three gateways that dies during a re-key cannot be declared lost. | Open: [possible, not built](declaration-during-a-change.md). A replacement with its key ends the outage. |
+| One of three gateways that dies during a re-key cannot be declared lost. | Open: [possible, not built](declaration-during-a-change.md). A replacement with its key ends the outage. Gone with [re-keying in place](learners-before-the-edition.md). |
 | A restore loses later requests, outcomes and cancellations, and later exclusions that no signer holds. | No fix: it is for the loss of a majority of the disks, and a backup cannot hold what came after it. Fixed around it: [enrollments return](restore-loses-enrollments.md) once their members connect, and [an incomplete disk is refused](restore-of-an-incomplete-disk.md). |
-| A backup holds no keys and no manifest. | Keys are left out on purpose. Including the manifest is possible, not built. |
-| After retention a request gets 404, and its idempotency key is free. | Intended: an operator sets it, and only finished requests are deleted. Early deletion by one wrong clock is [fixed](retention-and-wrong-clocks.md). |
+| A backup holds no keys and no manifest. | Keys are left out on purpose. The manifest is now [in the log](editions-in-the-log.md), and so in a backup. |
+| After retention a request gets 404, and its idempotency key is free. | Intended: an operator sets it, and only finished requests are deleted. Early deletion by one wrong clock is [fixed](retention-and-wrong-clocks.md). A refused request now [keeps its key](final-cancellation.md). |
 | Progress needs a majority of the gateways and one honest coordinator. | No fix for the majority: two sides of a partition would give one request two outcomes. Signers that coordinate among themselves are possible, not built. |
 | A malicious gateway can stop progress and blame, and lie to its clients. | Byzantine replication is possible, not built; it would replace Raft. No server can protect a caller that does not verify under a pinned key. |
-| Policy, a deadline, a cancellation, a retirement or a stolen gateway key refuses a request although ten honest members are reachable. | Intended: each is an explicit refusal that a member, the caller or the registry has asked for. Refusals by [a withdrawn decline](stale-policy-declines.md) and [behind other requests' refusals](policy-refusals-opened-the-circuit.md) are fixed. So are replayed declines, except those of signers that run 0.2.0 or earlier. |
+| Policy, a deadline, a cancellation, a retirement or a stolen gateway key refuses a request although ten honest members are reachable. | Intended: each is an explicit refusal that a member, the caller or the registry has asked for. Refusals by [a withdrawn decline](stale-policy-declines.md) and [behind other requests' refusals](policy-refusals-opened-the-circuit.md) are fixed. So are replayed declines, except those of signers that run 0.2.0 or earlier, whose links are now [refused](refused-links.md). |
 | A refusal does not prove that no signature exists. | No fix: a coordinator that has t shares can withhold the signature. |
 
 ## A cheater is excluded within three attempts
@@ -44,8 +44,8 @@ An independent model compared the limits that the manual of 0.2.0 admits with th
 
 | limit | state |
 | --- | --- |
-| An equivocation goes unnoticed if its headers do not meet within the windows. | [Partly fixed](lost-headers.md): headers outlast a signer's crash, and the leader keeps them while it has room. Longer windows on disk are possible, not built; no bounded store covers every pause. `known_issue_header_that_is_8192_rounds_late_bans_no_coordinator` |
-| An equivocation that is found after an exclusion undoes nothing. | Partly fixed: the leader [waits 4 s for every member](objection-timeout.md), and [no wait suffices for every run](cases-after-a-ban.md). Readmitting the member, which did sign an invalid share, is possible, not built. |
+| An equivocation goes unnoticed if its headers do not meet within the windows. | [Partly fixed](lost-headers.md): headers outlast a signer's crash, and the leader keeps them while it has room. Longer windows on disk are possible, not built; no bounded store covers every pause. `late_header_bans_its_coordinator_only_within_8192_rounds` |
+| An equivocation that is found after an exclusion undoes nothing. | Partly fixed: the leader [waits 4 s for every member](objection-timeout.md), now [only of the round](bound-rounds.md), and [no wait suffices for every run](cases-after-a-ban.md). Readmitting the member, which did sign an invalid share, is possible, not built. |
 | During an upgrade, a ban dismissed only its own round's cases. | That is [now the rule](cases-after-a-ban.md), since the brief spares members only for the equivocated round. |
 
 ## Scale and isolation
