@@ -1,16 +1,20 @@
 //! Jumps of the wall clock.
 
-use std::fs;
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use frostproof::cluster::NodeRole;
 use frostproof_client::{Client, ClientOptions, Error, TokenLimits, TokenScope};
 use frostproof_lab::{
     harness::{WAIT_TIMEOUT, wait_until},
     stats::Scraper,
 };
+use serde_json::json;
 
-use super::cluster::FaultCluster;
+use super::cluster::{FaultCluster, FaultOptions};
 use crate::{operations::is_request_stored, support::create_request};
 
 const HOUR_S: i64 = 3600;
@@ -29,7 +33,7 @@ async fn clock_of_each_node_jumps_by_hours() {
             }
         }
         let pools_were_dropped = cluster.read_log("signer-0")?.contains("clock");
-        anyhow::ensure!(pools_were_dropped, "signer-0 did not notice the jump");
+        ensure!(pools_were_dropped, "signer-0 did not notice the jump");
         Ok(())
     };
     cluster.run_and_check(move_clocks).await;
@@ -92,10 +96,46 @@ async fn deadline_ignores_every_wall_clock() -> Result<()> {
     Ok(())
 }
 
+/// Signs requests until retention has deleted one of them. Fails if any is deleted less than
+/// `period` after its submission.
+async fn sign_until_first_deletion(client: &Client, period: Duration) -> Result<()> {
+    let mut submissions = Vec::new();
+    let sign_and_check = async || {
+        let submitted_at = Instant::now();
+        let request = create_request("group-0", "load");
+        submissions.push((client.sign(&request, WAIT_TIMEOUT).await?.id, submitted_at));
+        Ok((!is_request_stored(client, &submissions[0].0).await).then_some(()))
+    };
+    wait_until("the first request is deleted", sign_and_check).await?;
+    // The latest requests come first, since they would otherwise expire during the look-ups.
+    for (id, submitted_at) in submissions.iter().rev() {
+        ensure!(
+            is_request_stored(client, id).await || submitted_at.elapsed() >= period,
+            "request {id} is deleted at the age of {:?}, with a period of {period:?}",
+            submitted_at.elapsed()
+        );
+    }
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn retention_follows_the_replicated_period_and_keeps_refusals() -> Result<()> {
-    let cluster = FaultCluster::start().await;
+    let cluster = FaultCluster::start_with(FaultOptions {
+        behaviors: vec![
+            json!({"node": "signer-1", "group": "group-1", "behavior": "invalid_share"}),
+        ],
+        ..FaultOptions::default()
+    })
+    .await;
     let client = &cluster.client;
+    cluster.arm()?;
+    let find_exclusion = async || {
+        cluster.sign_release("group-1", 10).await?;
+        Ok(client.list_exclusions().await?.pop())
+    };
+    let exclusion = wait_until("the cheater is excluded", find_exclusion).await?;
+    let evidence = client.get_evidence(&exclusion.evidence_id).await?;
+
     (cluster.network).block_traffic(|sender, _| sender.starts_with("signer"));
     let cancelled = create_request("group-0", "cancelled");
     let cancelled_id = client.submit(&cancelled, WAIT_TIMEOUT).await?;
@@ -121,12 +161,19 @@ async fn retention_follows_the_replicated_period_and_keeps_refusals() -> Result<
     let last_id = client.sign(&postdated, WAIT_TIMEOUT).await?.id;
 
     set_gateway_clocks(&cluster, -400 * DAY_S)?;
-    assert!(client.set_retention(Some(1)).await?.set_by_admin);
-    let is_deleted = async || Ok((!is_request_stored(client, &last_id).await).then_some(()));
-    wait_until("the signed requests are deleted", is_deleted).await?;
+    let period = Duration::from_secs(4);
+    let retention = client.set_retention(Some(period.as_secs())).await?;
+    assert!(retention.set_by_admin);
+    let send_load = || sign_until_first_deletion(client, period);
+    tokio::try_join!(send_load(), send_load(), send_load(), send_load())?;
+    for id in [&signed_id, &last_id] {
+        assert!(!is_request_stored(client, id).await);
+    }
     client.set_retention(None).await?;
     cluster.restart_nodes(&gateways).await?;
     assert_eq!(client.get_retention().await?.period_seconds, None);
+    assert_eq!(client.get_evidence(&exclusion.evidence_id).await?, evidence);
+    assert_eq!(client.list_exclusions().await?, [exclusion]);
     assert!(is_request_stored(client, &cancelled_id).await);
     assert_refusal(client.sign(&cancelled, WAIT_TIMEOUT).await, "cancelled");
     signed.statement = create_request("group-0", "other content").statement;
