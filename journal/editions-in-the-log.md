@@ -34,7 +34,20 @@ files hold the same digest. Otherwise it is not ready, and says why.
 That makes a commit that others cannot verify an outage. So gateways report their files' digest and their pinned keys to each other, and a proposer waits until
 the others can follow. The links between gateways therefore stay, as does the leadership transfer to a follower with a later edition.
 
-A read barrier also ends when a load fails. If it did not, a gateway without the key could not even list tokens, or take the publication that repairs it.
+## Which calls wait for a load
+
+At first every read barrier waited until the committed edition was loaded. New requests pass no barrier, but they do wait for one once barriers lag by a second, and
+all gateways load at the same time. So a publication stopped signing. Now only the calls that read the manifest wait; a rejection by the old edition is a 503 anyway.
+
+Adding one group to 4,000, beside 150 requests/s, with 123 nodes on four CPUs of a busy machine. These are single runs, and only 0.3.0 is a release build:
+
+| | p99 before, ms | p99 during, ms | longest time without a signature, ms |
+| --- | --- | --- | --- |
+| every barrier waits, two runs | 154, 68 | 2,378, 1,823 | 1,274, 980 |
+| only readers of the manifest wait | 89 | 565 | 266 |
+| 0.3.0 | 111 | 880 | 363 |
+
+The wait also ends when a load fails, so that such a gateway can still say why.
 
 ## A wrong guess about restarts
 
@@ -51,6 +64,13 @@ A ninth of the seeds publish conflicting, forged and undone editions under fault
 | Deciding again after a load | 10 |
 | The check of a rejection | 41 |
 | The check of the signature | 32 |
+
+## Earlier reproductions
+
+One script gave an empty gateway a file that redefined a used group, and waited until it was ready. Such a gateway is now not ready unless it can verify the committed edition.
+`empty_gateway_whose_file_redefines_a_group_serves_only_the_committed_key` replaces the script, with the same verdict on the public key.
+
+The fault tests gave each gateway its own manifest with the addresses of its proxies. They now redirect in the connector, with the same links and faults.
 
 ## Left for later
 

@@ -26,6 +26,9 @@ pub trait EditionService: Send + Sync + 'static {
         token_hash: Hash,
     ) -> BoxFuture<'static, Result<u64, PublicationError>>;
 
+    /// Returns once the load of the edition in the local state has ended, even if it has failed.
+    fn wait_for_load(&self) -> BoxFuture<'_, ()>;
+
     /// Returns why this gateway cannot run the committed edition.
     fn get_load_failure(&self) -> Option<String>;
 }

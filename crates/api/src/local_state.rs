@@ -5,7 +5,10 @@ use std::{io, sync::Arc};
 
 use frostproof_protocol::{Group, Manifest, Name, PublicKey, RequestId, get_public_key};
 use frostproof_store::{ClusterView, RequestStatus, StoreReader};
-use tokio::{sync::watch, time::Instant};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 
 use crate::{
     barrier::ReadBarrier,
@@ -13,6 +16,7 @@ use crate::{
     edition_service::EditionService,
     group_binding::{confirm_rejection, resolve_group},
     jobs::Jobs,
+    limits::LOG_TIMEOUT,
     problem::{ErrorCode, Problem},
 };
 
@@ -73,14 +77,27 @@ impl LocalState {
         }
     }
 
+    /// The read barrier omits this wait, since a large edition would stop all signing for seconds.
+    pub async fn wait_for_load(&self) -> Result<(), Problem> {
+        (timeout(LOG_TIMEOUT, self.editions.wait_for_load()).await)
+            .map_err(|_| Problem::from_unavailable("this gateway is loading an edition"))
+    }
+
+    /// Returns an edition that was the committed one at some time after `instant`.
+    pub async fn load_manifest(&self, instant: Instant) -> Result<Arc<Manifest>, Problem> {
+        self.barrier.synchronize(instant).await?;
+        self.wait_for_load().await?;
+        let manifest = self.get_manifest();
+        self.check_edition(&manifest).map(|()| manifest)
+    }
+
     /// Returns the group, unless the cluster had bound `id` to another descriptor by `instant`.
     pub async fn load_group(&self, id: &str, instant: Instant) -> Result<Arc<Group>, Problem> {
         // A binding is immutable.
-        if self.reader.get_group_binding(id).is_none() {
-            self.barrier.synchronize(instant).await?;
-            self.check_edition(&self.get_manifest())?;
-        }
-        let manifest = self.get_manifest();
+        let manifest = match self.reader.get_group_binding(id) {
+            Some(_) => self.get_manifest(),
+            None => self.load_manifest(instant).await?,
+        };
         resolve_group(&manifest, &self.reader, id)
             .map_err(|problem| confirm_rejection(problem, &manifest, &self.reader))
     }

@@ -61,7 +61,7 @@ impl Uploader {
         create_command: impl FnOnce(&LocalState) -> Result<Option<Command>, Problem> + Send + 'static,
     ) -> Result<(), Problem> {
         let mut next_upload_times = self.next_upload_times.lock().await;
-        self.state.barrier.synchronize(Instant::now()).await?;
+        self.state.load_manifest(Instant::now()).await?;
         let Some(command) = self.prepare_command(create_command).await? else {
             return Ok(());
         };

@@ -168,9 +168,10 @@ pub(super) async fn get_evidence_manifest(
     caller: Caller,
     Path(evidence_id): Path<String>,
 ) -> Result<impl IntoResponse, Problem> {
+    let manifest = state.load_manifest(caller.received_at).await?;
     jobs.build_list_response(caller.token.token_hash, move || {
         let (_, group_id) = load_evidence(&state, &caller, &evidence_id)?;
-        let (manifest, reader) = (state.get_manifest(), &state.reader);
+        let reader = &state.reader;
         let mut extract = extract_manifest(&manifest, &group_id);
         if let Some(id) = group_id {
             let group = resolve_group(&manifest, reader, &id)?;

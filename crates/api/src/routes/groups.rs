@@ -151,9 +151,9 @@ pub(super) async fn list_groups(
     caller: Caller,
     Query(query): Query<ListQuery>,
 ) -> Result<Response, Problem> {
+    let manifest = state.load_manifest(caller.received_at).await?;
     jobs.build_list_response(caller.token.token_hash, move || {
-        let (manifest, reader) = (state.get_manifest(), &state.reader);
-        state.check_edition(&manifest)?;
+        let reader = &state.reader;
         let mut ids = BTreeSet::from_iter(reader.list_bound_groups());
         ids.extend(manifest.get_groups().keys().cloned());
         let entries = ids.iter().map(|id| (&**id, id));
@@ -181,8 +181,8 @@ pub(super) async fn get_group(
     caller: Caller,
     Path(group): Path<String>,
 ) -> Result<Json<GroupView>, Problem> {
+    state.load_manifest(caller.received_at).await?;
     let group = caller.get_accessible_group(&state, &group).await?;
-    state.check_edition(&state.get_manifest())?;
     Ok(Json(GroupView::new(&state, &group)))
 }
 

@@ -193,6 +193,7 @@ pub(super) async fn get_manifest_status(
     State(jobs): State<Arc<Jobs>>,
     Admin(caller): Admin,
 ) -> Result<Response, Problem> {
+    state.wait_for_load().await?;
     jobs.build_list_response(caller.token.token_hash, move || {
         Ok(Json(ManifestStatus::new(&state, &publisher)))
     })
@@ -222,9 +223,8 @@ pub(super) async fn list_uploads(
     Admin(caller): Admin,
     Query(query): Query<PageQuery>,
 ) -> Result<Response, Problem> {
-    state.barrier.synchronize(caller.received_at).await?;
+    let manifest = state.load_manifest(caller.received_at).await?;
     jobs.build_list_response(caller.token.token_hash, move || {
-        let manifest = state.get_manifest();
         let mut keys = Vec::from_iter(
             manifest
                 .get_document()

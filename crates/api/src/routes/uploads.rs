@@ -10,13 +10,14 @@ use axum::{
 };
 use frostproof_distribution::Publisher;
 use frostproof_node::get_unix_ms;
-use frostproof_protocol::{Hash, SignerEntry};
+use frostproof_protocol::{Hash, Manifest, SignerEntry};
 use frostproof_provision::verify_signer_token;
 use tokio::time::Instant;
 
 use crate::{
     authentication::{Authenticator, Caller, parse_bearer_token},
     body::{BodyReader, parse_body},
+    call_memory::UnreadBody,
     local_state::LocalState,
     memory_budget::MemoryPermit,
     problem::{ErrorCode, Problem},
@@ -57,13 +58,21 @@ where
         }
         let key = verify_signer_token(token, get_unix_ms())
             .map_err(|error| Problem::new(ErrorCode::Unauthenticated, error))?;
-        match state
-            .get_manifest()
-            .get_signer(&key)
-            .filter(|signer| !signer.retired)
-        {
+        let find_signer = |manifest: Arc<Manifest>| {
+            manifest
+                .get_signer(&key)
+                .filter(|signer| !signer.retired)
+                .cloned()
+        };
+        let mut signer = find_signer(state.get_manifest());
+        if signer.is_none() {
+            // The committed edition may list it.
+            let _body_permit = parts.extensions.get().map(UnreadBody::charge).transpose()?;
+            signer = find_signer(state.load_manifest(received_at).await?);
+        }
+        match signer {
             Some(signer) => Ok(Self {
-                signer: signer.clone(),
+                signer,
                 received_at,
             }),
             None => {

@@ -306,6 +306,10 @@ impl frostproof_api::EditionService for FixedEditions {
         Box::pin(async { Err(frostproof_api::PublicationError::Refused(cause)) })
     }
 
+    fn wait_for_load(&self) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
     fn get_load_failure(&self) -> Option<String> {
         None
     }

@@ -1,14 +1,14 @@
-//! The replicated log as the API sees it: with the committed edition loaded after each read barrier.
+//! Commits editions to the replicated log, and waits for their loads.
 
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
-use frostproof_api::{CommandLog, EditionService, LogError, PublicationError};
+use frostproof_api::{EditionService, PublicationError};
 use frostproof_distribution::Publisher;
 use frostproof_protocol::{Hash, Manifest, PublicKey, Signature, json::parse_json};
 use frostproof_provision::publication::SignedManifest;
-use frostproof_replication::{PrepareError, Replica, Status};
+use frostproof_replication::{PrepareError, ReadBarrierError, Replica};
 use frostproof_store::{Command, EDITION_COMMAND_VERSION, EditionCommands, Response, StoreReader};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use tokio::{
@@ -67,6 +67,13 @@ async fn run_blocking<T: Send + 'static>(
 }
 
 impl EditionLog {
+    /// Like [`Replica::read_barrier`], and waits until the load of the committed edition has ended.
+    pub async fn read_barrier(&self) -> Result<(), ReadBarrierError> {
+        self.replica.read_barrier().await?;
+        self.wait_for_load().await;
+        Ok(())
+    }
+
     /// Returns once this gateway has loaded the committed `edition`.
     pub async fn commit_edition(
         &self,
@@ -232,29 +239,18 @@ impl EditionLog {
     }
 }
 
-impl CommandLog for EditionLog {
-    fn propose(&self, commands: Vec<Bytes>) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
-        CommandLog::propose(&self.replica, commands)
-    }
-
-    /// It also ends if the load fails, so that the calls which need no manifest still work.
-    fn read_barrier(&self) -> BoxFuture<'_, Result<(), LogError>> {
+impl EditionService for EditionLog {
+    fn wait_for_load(&self) -> BoxFuture<'_, ()> {
         Box::pin(async {
-            CommandLog::read_barrier(&self.replica).await?;
             let revision = self.reader.get_edition_head().map(|head| head.revision);
-            let is_loaded = |state: &LoadState| state.head.map(|head| head.revision) >= revision;
-            (self.load_state.clone().wait_for(is_loaded).await)
-                .map(drop)
-                .map_err(|_| LogError("this gateway is stopping".to_owned()))
+            let has_ended = |state: &LoadState| state.head.map(|head| head.revision) >= revision;
+            if self.load_state.clone().wait_for(has_ended).await.is_err() {
+                // The gateway is stopping.
+                std::future::pending().await
+            }
         })
     }
 
-    fn get_status(&self) -> Status {
-        self.replica.get_status()
-    }
-}
-
-impl EditionService for EditionLog {
     fn get_load_failure(&self) -> Option<String> {
         self.load_state.borrow().failure.clone()
     }

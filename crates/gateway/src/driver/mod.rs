@@ -233,7 +233,7 @@ async fn serve(
     .with_context(|| format!("cannot bind listen {}", config.listen))?;
 
     let api_context = ApiContext {
-        replica: log.clone(),
+        replica: Arc::new(replica.clone()),
         editions: log.clone(),
         reader: reader.clone(),
         manifest: manifest.subscribe(),

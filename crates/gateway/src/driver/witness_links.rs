@@ -9,7 +9,6 @@ use std::{
     time::Duration,
 };
 
-use frostproof_api::CommandLog;
 use frostproof_protocol::{
     Manifest, PublicKey, SigningKey,
     wire::{MAX_FRAME_BYTES, WitnessMessage},

@@ -12,9 +12,9 @@ use frostproof_lab::{
     harness::{WAIT_TIMEOUT, wait_until},
 };
 use frostproof_node::get_unix_ms;
-use frostproof_protocol::{Manifest, ManifestDocument, Signed, get_public_key};
+use frostproof_protocol::{Manifest, ManifestDocument, Signed, SigningKey, get_public_key};
 use frostproof_provision::{
-    load_signing_key, publication::Signatures, read_manifest, save_manifest,
+    create_signer_token, load_signing_key, publication::Signatures, read_manifest, save_manifest,
 };
 use frostproof_replication::{OperatorClient, SnapshotSink, StateMachine};
 use frostproof_store::Store;
@@ -136,8 +136,9 @@ async fn unsigned_edition_in_the_log_runs_nowhere_and_is_replaced_by_hand() -> a
         operator.propose(command.encode()).await?;
     }
     for index in 0..3 {
-        let status = connect_to_gateway(&cluster, index).get_status().await?;
-        assert_eq!(status.other_fields["manifest_serial"], 2);
+        let client = connect_to_gateway(&cluster, index);
+        assert_eq!(client.get_manifest_status().await?.serial, 2);
+        let status = client.get_status().await?;
         assert_eq!(status.other_fields["ready"], false);
     }
 
@@ -418,6 +419,13 @@ async fn gateway_that_cannot_verify_the_edition_gives_no_final_rejection_until_i
             };
             wait_until(expected_code, has_code).await.unwrap();
         }
+    }
+    let token = create_signer_token(&SigningKey::from_bytes(&[1; 32]), get_unix_ms());
+    for (url, expected_status) in [(&urls[2], 503), (&urls[0], 403)] {
+        let call = http
+            .get(format!("{url}/v1/signer/manifest"))
+            .bearer_auth(&token);
+        assert_eq!(call.send().await.unwrap().status(), expected_status);
     }
     let readiness = http
         .get(format!("{}/readyz", urls[2]))
