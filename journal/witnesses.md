@@ -51,6 +51,9 @@ With three restarts the safe runs have 1.2 to 1.9 million states, and are `--ign
 - **A report at the start of each link suffices.** Two histories that both extend a witness's checkpoint would never learn of each other. The witness now reports to all gateways whenever the term changes between two checkpoints.
 - **The flag for members holds for good.** A restore into a separate cluster, which no signer dials, then never opened. Each incarnation now starts without it.
 - **A gateway's manifest tells which edition its cluster has.** On an empty disk it is only a seed file. A checkpoint takes the committed serial, and a cold start compares one with the highest log's.
+- **Term ids replace every comparison of payloads.** A log of 0.3.0 has none. In an independent check on separate processes, the first gateway of a grown cluster went back to a snapshot of 0.3.0, served alone,
+  and then rejoined under reused log ids: one idempotency key had two signed payloads, depending on the gateway. Release 0.3.0 had refused it. `gate/legacy_history.rs` hashes the common entries again, but only without term ids and between different memberships, so an ordinary upgrade pays nothing.
+  For a purged log, comparing `next_node_id` failed its test: a fork that adds learners catches up with it. A fork cannot have promoted the replica, so that is the rule.
 
 ## Tests that changed
 

@@ -127,6 +127,10 @@ impl History {
         self.has_member_witnesses
     }
 
+    pub(crate) fn has_term_ids(&self) -> bool {
+        !self.spans.is_empty()
+    }
+
     pub fn get_end_index(&self) -> u64 {
         self.end_index
     }

@@ -79,6 +79,10 @@ impl Membership {
             .find_map(|(node_id, peer)| (peer.public_key == *key).then_some(*node_id))
     }
 
+    pub fn has_voter(&self, key: &PublicKey) -> bool {
+        (self.find_node_id(key)).is_some_and(|node_id| !self.is_learner(node_id))
+    }
+
     pub fn has_one_voter(&self) -> bool {
         matches!(&self.voter_sets[..], [voters] if voters.len() == 1)
     }

@@ -141,14 +141,10 @@ impl Declarations {
                 ));
             }
         }
-        let is_voter = |key| {
-            (membership.voter_sets.iter().flatten())
-                .any(|node_id| membership.members[node_id].public_key == key)
-        };
         let incomplete = (sweep.peers.iter())
             .map(|(client, probe)| (&client.name, client.public_key, probe))
             .chain([(own_name, self.prober.peers.own_key, &sweep.own)])
-            .find(|(_, key, probe)| probe.record.is_incomplete && is_voter(*key));
+            .find(|(_, key, probe)| probe.record.is_incomplete && membership.has_voter(key));
         if let Some((name, ..)) = incomplete.filter(|_| !accepts_data_loss) {
             return reject(format!(
                 "the disk of {name} was found empty or damaged, so acknowledged requests, cancellations and token revocations may exist only on the lost machine; repeat with --accept-data-loss to continue without them and refuse the pending requests, and then repeat recent revocations"

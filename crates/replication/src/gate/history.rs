@@ -1,9 +1,10 @@
 //! Detects two histories within one incarnation id, which only a loss of commits can cause.
 
+use super::legacy_history::has_same_payloads;
 use crate::error::{CallError, DIFFERENT_HISTORIES_CAUSE};
 use crate::probe::Prober;
 use crate::rpc::messages::Histories;
-use crate::rpc::{FetchResponse, PeerClient, Request, Response};
+use crate::rpc::{DetailedProbe, FetchResponse, PeerClient, Request, Response};
 use crate::status::GateState;
 use crate::storage::Storage;
 use crate::types::LogId;
@@ -12,17 +13,25 @@ use crate::types::LogId;
 pub(super) async fn compare_histories(
     prober: &Prober,
     peer: &PeerClient,
+    probe: &DetailedProbe,
 ) -> Result<Histories, GateState> {
-    let name = peer.name.clone();
-    let Some(other) = prober.fetch_histories(peer).await else {
-        return Err(GateState::WaitingForPeer { peer: name });
+    let create_waiting_state = || GateState::WaitingForPeer {
+        peer: peer.name.clone(),
     };
+    let other = (prober.fetch_histories(peer).await).ok_or_else(create_waiting_state)?;
     let own = prober.get_histories();
-    if own.committed.conflicts_with(&other.committed)
-        || own.logged.shares_reused_ballot(&other.logged)
+    let mut is_same = !own.committed.conflicts_with(&other.committed)
+        && !own.logged.shares_reused_ballot(&other.logged);
+    if is_same
+        && !(own.committed.has_term_ids() && other.committed.has_term_ids())
+        && let Some(membership) = &probe.membership
     {
+        is_same = (has_same_payloads(prober, peer, membership).await)
+            .map_err(|_| create_waiting_state())?;
+    }
+    if !is_same {
         return Err(GateState::PeerMismatch {
-            peer: name,
+            peer: peer.name.clone(),
             cause: DIFFERENT_HISTORIES_CAUSE.to_owned(),
         });
     }
@@ -57,7 +66,10 @@ pub(super) async fn has_same_log_ids(
 }
 
 /// Fetches no entry, so the response only tells whether the log of `peer` contains `log_id`.
-async fn find_entry(peer: &PeerClient, log_id: LogId) -> Result<FetchResponse, CallError> {
+pub(super) async fn find_entry(
+    peer: &PeerClient,
+    log_id: LogId,
+) -> Result<FetchResponse, CallError> {
     let request = Request::Fetch {
         first_index: log_id.index + 1,
         target: log_id,

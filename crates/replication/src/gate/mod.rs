@@ -17,6 +17,7 @@
 mod cold_start;
 mod declaration;
 mod history;
+mod legacy_history;
 mod new_entry;
 mod plan;
 mod sweep;
@@ -29,6 +30,7 @@ use std::time::Duration;
 
 pub(crate) use self::cold_start::ColdStart;
 pub(crate) use self::declaration::Declarations;
+pub(crate) use self::legacy_history::hash_entries;
 use self::new_entry::LeaderMismatch;
 pub(crate) use self::new_entry::commit_empty_entry;
 use self::plan::{RETRY_DELAY, RecoveryPlan};

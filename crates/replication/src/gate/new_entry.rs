@@ -83,7 +83,7 @@ async fn request_entry(
     if !may_lead || !is_member {
         return Ok(None);
     }
-    let objection = compare_histories(prober, &client).await.err();
+    let objection = compare_histories(prober, &client, &probe).await.err();
     *mismatch.lock() =
         (objection.clone()).filter(|state| matches!(state, GateState::PeerMismatch { .. }));
     if objection.is_none()

@@ -131,7 +131,7 @@ impl Sweep {
         let mut highest = (self.own.summary.last_log_id, prober.get_histories().logged);
         let mut has_running_peer = false;
         for (client, probe) in &self.peers {
-            let histories = compare_histories(prober, client).await?;
+            let histories = compare_histories(prober, client, probe).await?;
             // Such a peer has itself waited for the witnesses, or has followed one that has.
             has_running_peer |= histories.has_passed_gate;
             if probe.summary.last_log_id >= highest.0 {

@@ -87,7 +87,7 @@ pub(crate) enum Request {
     ReportRevocations(RevocationReport),
     /// Answered by `Revocations`, also while the boot gate is closed.
     GetRevocations,
-    /// Only release 0.3.0 sends this and the next three. Answered by `RemovedLearners`.
+    /// Only release 0.3.0 sends this, `GetNotice` and `GetMembershipHistory`. Answered by `RemovedLearners`.
     GetRemovedLearners,
     /// Answered by `EntryHash`.
     HashEntries { first_index: u64, target: LogId },
@@ -265,10 +265,15 @@ pub(crate) enum FetchResponse {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-#[borsh(use_discriminant = true)]
 pub(crate) enum EntryHash {
-    /// Leaves nothing to compare.
-    Purged = 1,
+    /// SHA-256 of the encoded entries from `first_index` to the target.
+    Sha256 {
+        first_index: u64,
+        hash: [u8; 32],
+    },
+    /// The target is only in the snapshot.
+    Purged,
+    TargetMissing,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

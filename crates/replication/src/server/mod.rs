@@ -18,7 +18,7 @@ pub(crate) use self::raft_server::RaftServer;
 use self::session::Session;
 use crate::error::{CallError, CopyError, Error};
 use crate::failover::FailoverHandle;
-use crate::gate::{ColdStart, Declarations};
+use crate::gate::{ColdStart, Declarations, hash_entries};
 use crate::headers::HeaderExchange;
 use crate::leader_report::LeaderReports;
 use crate::membership_change::Preparations;
@@ -27,9 +27,7 @@ use crate::probe::Prober;
 use crate::proposals::ProposalBatcher;
 use crate::read_barrier::ReadBarriers;
 use crate::rpc::large_frames::{decode_large_request, encode_any_frame, is_large_request};
-use crate::rpc::messages::{
-    EntryHash, NOTIFICATION_ID, decode_frame, encode_announcements, encode_frame,
-};
+use crate::rpc::messages::{NOTIFICATION_ID, decode_frame, encode_announcements, encode_frame};
 use crate::rpc::{OperatorRequest, Request, Response};
 use crate::storage::Storage;
 use crate::{catch_up, repair, revocation};
@@ -194,7 +192,12 @@ impl RequestServer {
             } => Ok(Response::Fetch(
                 catch_up::answer_fetch(&self.storage, first_index, target).await?,
             )),
-            Request::HashEntries { .. } => Ok(Response::EntryHash(EntryHash::Purged)),
+            Request::HashEntries {
+                first_index,
+                target,
+            } => Ok(Response::EntryHash(
+                Box::pin(hash_entries(&self.storage.log, first_index, target)).await?,
+            )),
             Request::ReadValue(key) => repair::answer_read(&self.storage.applier, key).await,
             Request::PrepareMembers(list) => {
                 Box::pin(self.preparations.prepare_locally(peer_key, list))

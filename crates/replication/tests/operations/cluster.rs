@@ -128,6 +128,8 @@ pub struct Cluster {
     pub history: History,
     /// Whether a replica that starts is told that the list in its configuration is committed.
     pub is_config_committed: bool,
+    /// For the replicas that start from now on.
+    pub has_term_ids: bool,
     nodes: Vec<Option<(Replica, TestMachine)>>,
     /// Bound but not listening, so that no other process takes the port of a stopped replica.
     _port_reservations: Vec<TcpSocket>,
@@ -158,6 +160,7 @@ impl Cluster {
             configs,
             history: History::default(),
             is_config_committed: true,
+            has_term_ids: true,
             nodes: vec![None; replica_count],
             _port_reservations: sockets,
             directory,
@@ -182,7 +185,7 @@ impl Cluster {
     }
 
     pub async fn try_start_node(&mut self, index: usize) -> Result<(), Error> {
-        let machine = TestMachine::open(get_node_directory(&self.configs[index]));
+        let machine = self.open_machine(index);
         let replica = Replica::start(self.configs[index].clone(), machine.clone()).await?;
         self.add_node(index, replica, machine);
         Ok(())
@@ -202,10 +205,16 @@ impl Cluster {
         connector: impl Connector + 'static,
     ) {
         let config = self.configs[index].clone();
-        let machine = TestMachine::open(get_node_directory(&config));
+        let machine = self.open_machine(index);
         let replica =
             Replica::start_with_connector(config, machine.clone(), Arc::new(connector)).await;
         self.add_node(index, replica.unwrap(), machine);
+    }
+
+    fn open_machine(&self, index: usize) -> TestMachine {
+        let mut machine = TestMachine::open(get_node_directory(&self.configs[index]));
+        machine.has_term_ids = self.has_term_ids;
+        machine
     }
 
     fn add_node(&mut self, index: usize, replica: Replica, machine: TestMachine) {

@@ -36,7 +36,10 @@ pub struct Deployment {
 
 impl Deployment {
     pub async fn launch(machine_count: usize, indexes: &[usize]) -> Self {
-        let mut cluster = Cluster::new(machine_count);
+        Self::launch_cluster(Cluster::new(machine_count), indexes).await
+    }
+
+    pub async fn launch_cluster(mut cluster: Cluster, indexes: &[usize]) -> Self {
         for config in &mut cluster.configs {
             config.header_verifier = Some(Arc::new(PrefixVerifier));
         }

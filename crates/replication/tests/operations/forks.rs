@@ -18,8 +18,10 @@ use crate::support::{TestMachine, build_command, get_node_directory};
 
 /// Grows a cluster from replica 0 to three, and then stops that replica and restores the disk and
 /// the configuration that it had alone. Also returns its latest configuration.
-async fn roll_back_to_a_single_replica() -> (Cluster, ReplicaConfig) {
-    let mut deployment = Deployment::launch(3, &[0]).await;
+async fn roll_back_to_a_single_replica(has_term_ids: bool) -> (Cluster, ReplicaConfig) {
+    let mut cluster = Cluster::new(3);
+    cluster.has_term_ids = has_term_ids;
+    let mut deployment = Deployment::launch_cluster(cluster, &[0]).await;
     deployment.cluster.shut_down_node(0).await;
     deployment.cluster.back_up_disk(0);
     let old_config = deployment.cluster.configs[0].clone();
@@ -128,8 +130,8 @@ async fn fork_that_release_0_3_has_recorded_stays_out_until_a_restore() {
 }
 
 /// Without a witness, it returns once the rolled-back replica leads alone while its peers are down.
-async fn fork_single_replica() -> (Cluster, ReplicaConfig) {
-    let (mut cluster, latest_config) = roll_back_to_a_single_replica().await;
+async fn fork_single_replica(has_term_ids: bool) -> (Cluster, ReplicaConfig) {
+    let (mut cluster, latest_config) = roll_back_to_a_single_replica(has_term_ids).await;
     cluster.crash_all().await;
     cluster.start_node(0).await;
     cluster.wait_for_gate(0, GateState::is_open).await;
@@ -201,7 +203,7 @@ async fn discard_fork(mut cluster: Cluster, latest_config: ReplicaConfig) {
 #[tokio::test]
 async fn fork_is_not_copied_whether_or_not_it_has_purged_its_log() {
     for is_purged in [false, true] {
-        let (mut cluster, latest_config) = fork_single_replica().await;
+        let (mut cluster, latest_config) = fork_single_replica(true).await;
         let first_segment = cluster.list_segments(0).remove(0);
         commit_forked_commands(&cluster, 40, 100).await;
         while is_purged && first_segment.exists() {
@@ -228,7 +230,7 @@ async fn fork_is_not_copied_whether_or_not_it_has_purged_its_log() {
 
 #[tokio::test]
 async fn fork_whose_last_commands_equal_those_of_its_cluster_does_not_rejoin() {
-    let (mut cluster, latest_config) = fork_single_replica().await;
+    let (mut cluster, latest_config) = fork_single_replica(true).await;
     // The peers' logs are higher, and hold the commands 1 to 5 at these five log ids.
     commit_forked_commands(&cluster, 1, 100).await;
     for id in 2..=5 {
@@ -246,8 +248,42 @@ async fn fork_whose_last_commands_equal_those_of_its_cluster_does_not_rejoin() {
 }
 
 #[tokio::test]
+async fn short_fork_without_term_ids_does_not_rejoin() {
+    let (mut cluster, latest_config) = fork_single_replica(false).await;
+    // The peers hold another command at this log id.
+    commit_forked_commands(&cluster, 1, 100).await;
+    cluster.crash_node(0).await;
+
+    cluster.configs[0] = latest_config.clone();
+    for index in 0..3 {
+        cluster.start_node(index).await;
+    }
+    assert_refused(&cluster, 0, "different histories").await;
+    discard_fork(cluster, latest_config).await;
+}
+
+#[tokio::test]
+async fn long_fork_without_term_ids_is_not_copied() {
+    for is_purged in [false, true] {
+        let (mut cluster, latest_config) = fork_single_replica(false).await;
+        commit_forked_commands(&cluster, 40, 100).await;
+        if is_purged {
+            purge_forked_logs(&cluster, &[0]).await;
+        }
+        (cluster.get_replica(0)).set_peers(latest_config.peers_serial, latest_config.peers.clone());
+        for index in [1, 2] {
+            cluster.start_node(index).await;
+        }
+        for index in [1, 2] {
+            assert_refused(&cluster, index, "different histories").await;
+        }
+        discard_fork(cluster, latest_config).await;
+    }
+}
+
+#[tokio::test]
 async fn fork_that_receives_the_later_list_does_not_overwrite_its_former_peers() {
-    let (mut cluster, latest_config) = fork_single_replica().await;
+    let (mut cluster, latest_config) = fork_single_replica(true).await;
     commit_forked_commands(&cluster, 40, 100).await;
     (cluster.get_replica(0)).set_peers(latest_config.peers_serial, latest_config.peers.clone());
     for index in [1, 2] {
@@ -261,7 +297,7 @@ async fn fork_that_receives_the_later_list_does_not_overwrite_its_former_peers()
 
 #[tokio::test]
 async fn fork_that_meets_its_running_cluster_neither_follows_nor_overwrites_it() {
-    let (mut cluster, latest_config) = roll_back_to_a_single_replica().await;
+    let (mut cluster, latest_config) = roll_back_to_a_single_replica(true).await;
     cluster.commit_commands(1, 5, 100).await;
     cluster.start_node(0).await;
     cluster.wait_for_gate(0, GateState::is_open).await;

@@ -58,6 +58,8 @@ pub struct TestMachine {
     /// The index in the file, locked while the file is written.
     persisted_index: Arc<Mutex<Option<u64>>>,
     unwritten_history: Option<Vec<u8>>,
+    /// False stands for a command version of release 0.3.0.
+    pub has_term_ids: bool,
 }
 
 impl TestMachine {
@@ -72,6 +74,7 @@ impl TestMachine {
             state: Arc::new(Mutex::new(state)),
             persisted_index: Arc::default(),
             unwritten_history: None,
+            has_term_ids: true,
         }
     }
 }
@@ -131,7 +134,7 @@ impl StateMachine for TestMachine {
     }
 
     fn can_store_history(&self) -> bool {
-        true
+        self.has_term_ids
     }
 
     fn get_history(&self) -> io::Result<Option<Vec<u8>>> {
