@@ -54,6 +54,8 @@ With three restarts the safe runs have 1.2 to 1.9 million states, and are `--ign
 - **Term ids replace every comparison of payloads.** A log of 0.3.0 has none. In an independent check on separate processes, the first gateway of a grown cluster went back to a snapshot of 0.3.0, served alone,
   and then rejoined under reused log ids: one idempotency key had two signed payloads, depending on the gateway. Release 0.3.0 had refused it. `gate/legacy_history.rs` hashes the common entries again, but only without term ids and between different memberships, so an ordinary upgrade pays nothing.
   For a purged log, comparing `next_node_id` failed its test: a fork that adds learners catches up with it. A fork cannot have promoted the replica, so that is the rule.
+- **Only a report counts toward a cold start's threshold.** With exactly t members upgraded, one stopped member kept the cluster closed although t members ran. Up to n - t connected members of 0.3.0 now count.
+  Counting all would let a group without any witness end the wait.
 
 ## Tests that changed
 

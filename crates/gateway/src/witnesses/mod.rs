@@ -166,7 +166,17 @@ impl WitnessMonitor {
         if let Some(names) = summarize_names(silent_names).filter(|_| now < WITNESS_TIMEOUT) {
             return Err(WitnessObjection::Waiting(format!("no report from {names}")));
         }
-        match find_closest_group(manifest, has_reported) {
+        let count_heard_members = |group: &Group| {
+            // If t members have stored a checkpoint, at most n - t run release 0.3.0. So any t that
+            // include no more of those include one that has stored it.
+            let max_legacy_count =
+                group.descriptor.members.len() - usize::from(group.descriptor.threshold);
+            let is_legacy =
+                |key: &PublicKey| self.schedule.is_of_earlier_release(key) && !has_reported(key);
+            count_members(group, has_reported)
+                + count_members(group, is_legacy).min(max_legacy_count)
+        };
+        match find_closest_group(manifest, count_heard_members) {
             Some((group, missing_count @ 1..)) if history.has_member_witnesses() => {
                 Err(WitnessObjection::Waiting(format!(
                     "no group's threshold of members has reported, and {} lacks {missing_count}; start the signers, or run `frostproof gateway skip-witnesses`",
@@ -203,7 +213,9 @@ impl WitnessMonitor {
     pub fn has_member_checkpoints(&self) -> bool {
         let has_stored = |key: &PublicKey| self.schedule.get_stored_position(key).is_some();
         matches!(
-            find_closest_group(&self.edition.manifest, has_stored),
+            find_closest_group(&self.edition.manifest, |group| count_members(
+                group, has_stored
+            )),
             Some((_, 0))
         )
     }
@@ -223,27 +235,29 @@ impl WitnessMonitor {
             || coordinator_keys.all(|key| self.schedule.is_of_earlier_release(key)))
             && (!history.has_member_witnesses()
                 || matches!(
-                    find_closest_group(manifest, has_stored),
+                    find_closest_group(manifest, |group| count_members(group, has_stored)),
                     None | Some((_, 0))
                 ))
     }
 }
 
+fn count_members(group: &Group, is_counted: impl Fn(&PublicKey) -> bool) -> usize {
+    (group.descriptor.members.iter())
+        .filter(|member| is_counted(&member.operator_key))
+        .count()
+}
+
 /// Returns the active group that lacks the fewest counted members for its threshold, and that number.
 fn find_closest_group(
     manifest: &Manifest,
-    is_counted: impl Fn(&PublicKey) -> bool,
+    get_count: impl Fn(&Group) -> usize,
 ) -> Option<(&Group, usize)> {
     (manifest.get_groups().values())
         .filter(|group| !group.retired)
         .map(|group| {
-            let members = group.descriptor.members.iter();
-            let count = members
-                .filter(|member| is_counted(&member.operator_key))
-                .count();
             (
                 &**group,
-                usize::from(group.descriptor.threshold).saturating_sub(count),
+                usize::from(group.descriptor.threshold).saturating_sub(get_count(group)),
             )
         })
         .min_by_key(|(_, missing_count)| *missing_count)

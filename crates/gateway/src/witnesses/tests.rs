@@ -114,10 +114,35 @@ fn cold_start_waits_for_a_threshold_of_members_once_they_have_witnessed() {
     let signer_keys = list_keys(&deployment.signer_keys);
     report(&mut monitor, &list_keys(&deployment.coordinator_keys), &[]);
     report(&mut monitor, &signer_keys[..9], &[]);
-    monitor.handle_connect(signer_keys[9], false);
+    monitor.handle_connect(signer_keys[9], true);
     assert!(is_waiting(&monitor, 100 * WITNESS_TIMEOUT, &history));
     report(&mut monitor, &signer_keys[14..], &[]);
     assert!(!is_waiting(&monitor, Duration::ZERO, &history));
+}
+
+#[test]
+fn cold_start_counts_members_of_release_0_3_only_while_the_rest_must_include_a_witness() {
+    let deployment = create_deployment();
+    let history = extend_history(&create_history(), 2, 2, true);
+    let signer_keys = list_keys(&deployment.signer_keys);
+    for (report_count, legacy_count, must_wait) in [
+        (9, 1, false),
+        (5, 5, false),
+        (8, 1, true),
+        (4, 11, true),
+        (0, 15, true),
+    ] {
+        let mut monitor = create_monitor(&deployment, &history);
+        report(&mut monitor, &signer_keys[..report_count], &[]);
+        for key in &signer_keys[report_count..][..legacy_count] {
+            monitor.handle_connect(*key, false);
+        }
+        assert_eq!(
+            is_waiting(&monitor, WITNESS_TIMEOUT, &history),
+            must_wait,
+            "{report_count} reports, {legacy_count} members of release 0.3.0"
+        );
+    }
 }
 
 #[test]
