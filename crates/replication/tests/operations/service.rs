@@ -233,7 +233,7 @@ async fn malformed_frame_closes_only_its_link() {
         let Some(LinkEvent::Connected(link)) = limit_duration("link", events.recv()).await else {
             panic!("expected a link")
         };
-        for _ in 0..2 {
+        for _ in 0..3 {
             let announcement = limit_duration("announcement", events.recv()).await;
             assert!(matches!(announcement, Some(LinkEvent::Frame(..))));
         }
