@@ -14,7 +14,7 @@ A replay cannot be told from an honest request for the same statement, as after 
 | That limit, or twice the usage of the connected coordinator that wrote least, whichever is higher | Chosen. |
 
 At 1 GiB, a 64th is 16 MiB, or 24,000 statements an hour. One malicious coordinator then needs 44 hours to halve the free space, and the alert fires after five minutes. These figures are computed.
-The first design's failure is the test `two_coordinators_cannot_take_turns_at_filling_a_low_disk`: each of the two gets 15 of 100 rounds.
+The first design's failure is the test `two_coordinators_cannot_fill_a_low_disk_by_alternating`: each of the two gets 15 of 100 rounds.
 
 `repeated` records count too. They were forgotten at first, and 4,096 of them each minute are 60 MB an hour.
 

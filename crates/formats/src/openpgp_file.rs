@@ -127,7 +127,7 @@ impl OpenpgpFile {
 
     /// Reads a file that [`Self::parse`] rejects as the cleartext, if any, and one block of all its
     /// intact armored signatures. So a repair deletes no other party's signature.
-    pub fn recover(bytes: &[u8]) -> Option<Self> {
+    pub fn recover_signatures(bytes: &[u8]) -> Option<Self> {
         let text = String::from_utf8_lossy(trim_text(bytes));
         let (cleartext, armor) = text.split_at(match text.starts_with(CLEARTEXT_PREFIX) {
             true => text.find("\n-----")? + 1,

@@ -32,7 +32,7 @@ pub struct DatedSignature {
 }
 
 impl DatedSignature {
-    /// Returns its file with the signature of the file `replacement` in its place.
+    /// Returns its file, in which the signature of the file `replacement` replaces this one.
     pub fn encode_replaced(&self, replacement: &[u8]) -> Option<Vec<u8>> {
         let source = OpenpgpFile::parse(replacement)?;
         Some(self.file.replace_signature(self.index, &source).encode())
@@ -43,7 +43,7 @@ impl ExistingSignature {
     pub fn parse(bytes: Vec<u8>) -> Option<Self> {
         let content = match SignatureFile::parse(&bytes) {
             Ok(file) => file.0,
-            Err(_) => Content::Openpgp(OpenpgpFile::recover(&bytes)?),
+            Err(_) => Content::Openpgp(OpenpgpFile::recover_signatures(&bytes)?),
         };
         Some(Self { bytes, content })
     }

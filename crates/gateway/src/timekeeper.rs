@@ -69,7 +69,7 @@ impl Timekeeper {
         (metrics.clock_offset_seconds).set((now.unix_ms as f64 - leader_unix_ms as f64) / 1000.0);
         self.applied_at = Some(now.monotonic);
         self.next_tick_at = Some(now.monotonic + TICK_INTERVAL);
-        self.pruning = Pruning::find(context);
+        self.pruning = Pruning::create_if_due(context);
     }
 
     pub(crate) fn get_next_timeout(&self) -> Option<Duration> {
@@ -109,7 +109,7 @@ impl Timekeeper {
 }
 
 impl Pruning {
-    fn find(context: &Context) -> Option<Self> {
+    fn create_if_due(context: &Context) -> Option<Self> {
         let policy = context.reader.get_retention_policy();
         let period_ms = (policy.get_period(&context.manifest)?.get()).saturating_mul(1000);
         let end_sequence = context.reader.get_finished_end_sequence(period_ms);

@@ -43,7 +43,7 @@ pub struct Topology {
     /// Put signer-0 in this many groups
     #[arg(long, default_value_t = Self::default().hub_groups)]
     pub hub_groups: usize,
-    /// The payload limit of each group. Signers of release 0.1.0 need 1048576
+    /// The payload limit of each group
     #[arg(long, default_value_t = Self::default().payload_limit)]
     pub payload_limit: usize,
 }

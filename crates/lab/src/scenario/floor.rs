@@ -196,12 +196,12 @@ impl Figures {
             let adapted = select(&|offset_s| adapted_s.contains(offset_s));
             self.insert_floor_figures(&format!("{name}."), &adapted);
             // The leader may stay where the fault has moved it.
-            let usual_ms = (self.get_value(&format!("{name}.floor.p50_ms")))
+            let baseline_ms = (self.get_value(&format!("{name}.floor.p50_ms")))
                 .max(self.get_value("control.p50_ms"));
             let returned = load.compute_latency(end_s..end_s + RETURN_ADAPTATION_S);
             self.insert(
                 format!("{name}.return_added_wait_ms"),
-                returned.max_ms - usual_ms,
+                returned.max_ms - baseline_ms,
             );
         }
         let mut seconds = vec![Vec::new(); load.latency_by_second.len()];

@@ -10,7 +10,7 @@
 //! contents of a recycled file nor a command can pass as a frame. The write offset is the offset of
 //! the first frame that was written and fsynced together with this one. The end mark is the complement
 //! of the salt once a later segment has records. Releases up to 0.2.0 neither write nor read it.
-//! The frames before the durable end were fsynced. Only a sole voter records it, from release 0.4.0.
+//! The frames before the durable end were fsynced. Only a sole voter records it, and 0.3.0 ignores it.
 
 use std::fs::{File, OpenOptions};
 use std::io;

@@ -527,7 +527,7 @@ fn late_witness_needs_term_ids_and_a_check_before_each_checkpoint() {
 }
 
 #[test]
-fn witness_in_place_of_a_stopped_peer_loses_an_entry() {
+fn witness_that_replaces_a_stopped_peer_loses_an_entry() {
     let model = WitnessModel {
         omits_stopped_peer: true,
         max_stale_count: 1,

@@ -68,7 +68,7 @@ async fn closed_replica_stores_a_proof_and_passes_it_on_after_a_restart() {
 }
 
 #[tokio::test]
-async fn only_a_signed_header_revokes_a_key_for_good() {
+async fn only_a_signed_header_revokes_a_key_permanently() {
     let mut deployment = Deployment::launch(3, &[0, 1, 2]).await;
     let header = deployment.sign_header(&[0, 1], &[2]);
     let replica = deployment.cluster.get_replica(0);

@@ -118,7 +118,7 @@ fn count_shares<const N: usize>(
 }
 
 #[test]
-fn cycle_of_replayed_authorizations_is_declined_once_the_disk_is_low_and_until_it_has_room() {
+fn cycle_of_replayed_authorizations_is_declined_only_while_the_disk_is_low() {
     let mut harness = start_with_coordinators(2, u64::MAX);
     assert_eq!(count_shares(&mut harness, [0], 0..4097), [4097]);
     assert_eq!(count_shares(&mut harness, [0], 0..10), [10]);
@@ -131,7 +131,7 @@ fn cycle_of_replayed_authorizations_is_declined_once_the_disk_is_low_and_until_i
 }
 
 #[test]
-fn two_coordinators_cannot_take_turns_at_filling_a_low_disk() {
+fn two_coordinators_cannot_fill_a_low_disk_by_alternating() {
     let mut harness = start_with_coordinators(3, LOW_FREE_BYTES);
     assert_eq!(count_shares(&mut harness, [0, 1], 0..100), [15, 15]);
     assert_eq!(count_shares(&mut harness, [2], 0..30), [30]);
