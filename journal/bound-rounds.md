@@ -20,7 +20,17 @@ Bit 52 of the counter marks a bound id, since 0.3.0 counts from 0 and accepts co
 They sign a package that does not match its id, so the leader must know that a silent member is upgraded. A link of version 4 shows that. The leader remembers it for an offline member only if that link was open during its term:
 a signer that goes back to 0.3.0 signs nothing until a leader has sent it the exclusions, and this leader would then have seen the new link. So a member that was lost together with the previous leader is still awaited.
 
-Two gaps remain, both only around a change of release. A member may have signed a second package under 0.3.0 and been upgraded since. Or it may go back to 0.3.0 and reach only a deposed leader.
+At first, a link of version 4 counted at once. With real processes, a member of 0.3.0 signed a second package, was killed and came back upgraded while the case waited for it. Its new link ended the wait:
+the cheater was excluded after 785 ms, and the member's header banned the coordinator after 1,428 ms. Restarted with 0.3.0, the member prevented the exclusion.
+
+| rule | verdict |
+| --- | --- |
+| Await every member for 4 s after its first link of a term | It slows exclusions after each failover. Most seeds of the simulator end their faults sooner, and would no longer test the short wait. |
+| Fix the awaited members when the case opens | It misses a case that opens while the upgraded member's first header report is on its way. |
+| Await a member for 4 s after a link of version 4 follows one of version 3 | Chosen. The member gets as long to object as any other, and a cluster without 0.3.0 is unaffected. |
+
+Two gaps remain, both only if the leader has not seen the link of version 3. The leader may have restarted while the member was being upgraded. Or the member may go back to 0.3.0 and reach only a deposed leader.
+Awaiting every offline member would close the second, and bring back the 4 s beside each dead one.
 Its header reports then ban the coordinator, but may come after the exclusion of a member that did cheat.
 
 ## The simulator

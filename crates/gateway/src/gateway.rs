@@ -179,8 +179,10 @@ impl Gateway {
     }
 
     /// Precedes the link's `handle_connect`, and follows `new` for each of its `peers`.
-    pub fn record_link_version(&mut self, peer: PublicKey, version: LinkVersion) {
-        self.blame.bystanders.record_link(peer, version);
+    pub fn record_link_version(&mut self, now: Now, peer: PublicKey, version: LinkVersion) {
+        self.blame
+            .bystanders
+            .record_link(now.monotonic, peer, version);
     }
 
     pub fn handle_connect(&mut self, now: Now, peer: PublicKey) {

@@ -1,36 +1,44 @@
 //! Finds the members that cannot have signed another package of a case's round (P6). An exclusion
 //! does not wait for their answers.
 
-use std::collections::HashSet;
+use std::{collections::HashMap, time::Duration};
 
-use frostproof_protocol::{CommitmentPackage, Group, Manifest, PublicKey};
+use frostproof_protocol::{CommitmentPackage, Group, PublicKey, wire::OBJECTION_TIMEOUT};
 use frostproof_transport::LinkVersion;
+
+use crate::context::Context;
+
+const NEVER: Duration = Duration::MAX;
 
 #[derive(Default)]
 pub(crate) struct Bystanders {
-    /// The peers whose latest link was open during this term, and shows that they check a round's
-    /// binding. A signer that restarts with release 0.3.0 signs nothing until it has reached a leader.
-    binding_peers: HashSet<PublicKey>,
+    /// For each peer, the time from which its links show that it checks a round's binding. A signer
+    /// that restarts with release 0.3.0 signs nothing until it has reached a leader.
+    binding_times: HashMap<PublicKey, Duration>,
 }
 
 impl Bystanders {
-    pub(crate) fn record_link(&mut self, peer: PublicKey, version: LinkVersion) {
-        match version {
-            LinkVersion::V3 => self.binding_peers.remove(&peer),
-            LinkVersion::V4 => self.binding_peers.insert(peer),
+    pub(crate) fn record_link(&mut self, now: Duration, peer: PublicKey, version: LinkVersion) {
+        let binding_time = self.binding_times.entry(peer).or_insert(Duration::ZERO);
+        *binding_time = match version {
+            LinkVersion::V3 => NEVER,
+            // A signer that has just been upgraded may still hold a package that it did not check.
+            LinkVersion::V4 => (*binding_time).min(now + OBJECTION_TIMEOUT),
         };
     }
 
     /// For a link that ends before the term: the peer may come back with another release, and
     /// reach only another leader.
     pub(crate) fn remove_peer(&mut self, peer: &PublicKey) {
-        self.binding_peers.remove(peer);
+        if self.binding_times.get(peer) != Some(&NEVER) {
+            self.binding_times.remove(peer);
+        }
     }
 
     /// Returns whether each member of `member_mask` declines all packages of the round of `package`.
     pub(super) fn contains_members(
         &self,
-        manifest: &Manifest,
+        context: &Context,
         group: &Group,
         package: &CommitmentPackage,
         member_mask: u64,
@@ -42,10 +50,10 @@ impl Bystanders {
         member_mask & package_mask == 0
             && round_id.get_bound_mask(group) == Some(package_mask)
             && descriptor.iter_members().all(|(index, member)| {
-                member_mask >> index & 1 == 0 || self.binding_peers.contains(&member.operator_key)
+                member_mask >> index & 1 == 0 || (self.binding_times.get(&member.operator_key)).is_some_and(|time| *time <= context.now.monotonic)
             })
             // The more members the groups have, the likelier it is that one id fits two of them.
-            && (manifest.get_groups().values()).all(|other| {
+            && (context.manifest.get_groups().values()).all(|other| {
                 other.descriptor_hash == group.descriptor_hash
                     || round_id.get_bound_mask(other).is_none()
             })

@@ -152,8 +152,7 @@ impl CaseState {
                 | context.get_excluded_mask(&group.descriptor_hash)
                 | group.retired_member_mask);
         let package = &self.record.case.proof.package;
-        missing_mask == 0
-            || bystanders.contains_members(&context.manifest, group, package, missing_mask)
+        missing_mask == 0 || bystanders.contains_members(context, group, package, missing_mask)
     }
 
     fn is_overdue(&self, group: &Group) -> bool {

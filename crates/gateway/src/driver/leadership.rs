@@ -88,7 +88,11 @@ impl<H> DriverInputs<H> {
         );
         gateway.set_local_running_time(self.local_running_time.clone());
         for link in links.iter_peers().filter_map(|peer| links.get_link(&peer)) {
-            gateway.record_link_version(PublicKey(link.get_peer_key()), link.get_version());
+            gateway.record_link_version(
+                self.get_now(),
+                PublicKey(link.get_peer_key()),
+                link.get_version(),
+            );
         }
         (gateway, store_events)
     }
@@ -364,7 +368,8 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                         self.load_manifest();
                     }
                     let link = self.links.get_link(&peer).expect("the link was just added");
-                    self.gateway.record_link_version(peer, link.get_version());
+                    self.gateway
+                        .record_link_version(now, peer, link.get_version());
                     self.gateway.handle_connect(now, peer);
                 }
                 PeerEvent::Frame(peer, frame) => self.handle_frame(now, peer, &frame),

@@ -23,9 +23,18 @@ fn get_member_key(harness: &Harness, index: usize) -> PublicKey {
 }
 
 fn upgrade_signers(harness: &mut Harness) {
+    let now = harness.get_now();
     for signer in &harness.manifest.get_document().signers {
-        (harness.gateway).record_link_version(signer.key, LinkVersion::V4);
+        (harness.gateway).record_link_version(now, signer.key, LinkVersion::V4);
     }
+}
+
+fn reconnect_member(harness: &mut Harness, index: usize, version: LinkVersion) {
+    let (key, now) = (get_member_key(harness, index), harness.get_now());
+    harness.gateway.handle_disconnect(now, key);
+    harness.gateway.record_link_version(now, key, version);
+    harness.gateway.handle_connect(now, key);
+    harness.process_outputs();
 }
 
 fn create_upgraded_harness() -> Harness {
@@ -133,11 +142,42 @@ fn package_that_differs_from_its_binding_waits_for_all_members() {
 #[test]
 fn member_that_returns_with_release_0_3_is_awaited() {
     let mut harness = create_upgraded_harness();
-    let key = get_member_key(&harness, 14);
-    harness.gateway.record_link_version(key, LinkVersion::V3);
+    reconnect_member(&mut harness, 14, LinkVersion::V3);
     let round = create_bound_round(&harness);
     open_case(&mut harness, &round, 13);
     assert_exclusion_at_timeout(&mut harness);
+}
+
+#[test]
+fn member_that_is_upgraded_during_a_case_can_still_object() {
+    let mut harness = create_upgraded_harness();
+    reconnect_member(&mut harness, 14, LinkVersion::V3);
+    let round = create_bound_round(&harness);
+    open_case(&mut harness, &round, 13);
+    reconnect_member(&mut harness, 14, LinkVersion::V4);
+    harness.advance_clock(OBJECTION_TIMEOUT_MS - 1);
+    let mut other = create_round(&harness, b"n", BOUND_COUNTER);
+    bind_round(&harness, &mut other, "group-0", FIRST_TEN_MASK);
+    report_header(&mut harness, &round.group.member_names[14], other.header);
+    harness.advance_clock(OBJECTION_TIMEOUT_MS);
+    assert_eq!(harness.reader.list_bans().len(), 1);
+    assert_eq!(get_exclusion_count(&harness), 0);
+}
+
+#[test]
+fn upgraded_member_is_awaited_for_one_timeout_even_if_it_was_upgraded_before_the_term() {
+    for (delay_ms, expected_count) in [(OBJECTION_TIMEOUT_MS - 1, 0), (OBJECTION_TIMEOUT_MS, 1)] {
+        let mut harness = Harness::new();
+        harness.start_standby();
+        upgrade_signers(&mut harness);
+        reconnect_member(&mut harness, 14, LinkVersion::V3);
+        reconnect_member(&mut harness, 14, LinkVersion::V4);
+        harness.start_term();
+        harness.advance_clock(delay_ms);
+        let round = create_bound_round(&harness);
+        open_case(&mut harness, &round, 13);
+        assert_eq!(get_exclusion_count(&harness), expected_count);
+    }
 }
 
 #[test]

@@ -123,16 +123,17 @@ impl Simulation {
         applied_count: usize,
     ) -> Process {
         let node = &self.nodes[index];
+        let (_, now) = node.read_clocks(self.now);
         let (mut gateway, store_events) = Gateway::new(
             self.get_loaded_manifest(index),
             &self.deployment.gateway_keys[index],
             store.get_reader(),
             node.gateway_metrics.clone(),
-            node.read_clocks(self.now).1,
+            now,
             node.links.keys().copied(),
         );
         for peer in node.links.keys() {
-            gateway.record_link_version(*peer, LinkVersion::V4);
+            gateway.record_link_version(now, *peer, LinkVersion::V4);
         }
         Process::Gateway(Box::new(Replica {
             store,

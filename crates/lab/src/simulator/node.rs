@@ -311,7 +311,9 @@ impl Simulation {
                 machine.handle_input(time.monotonic, Input::Disconnected(peer));
             }
             (process, true) => process.update_replica(|replica| {
-                replica.gateway.record_link_version(peer, LinkVersion::V4);
+                replica
+                    .gateway
+                    .record_link_version(now, peer, LinkVersion::V4);
                 replica.gateway.handle_connect(now, peer)
             }),
             (process, false) => {
