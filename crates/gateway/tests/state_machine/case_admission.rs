@@ -154,6 +154,28 @@ fn only_enrolled_members_are_accused_and_count_as_accusers() {
     assert_eq!(harness.metrics.rejected_submissions.get(), 0);
 }
 
+/// Member 0 is the accused, and member 1 one of the f + 1 accusers whose answers are stored.
+#[test]
+fn inherited_case_waits_for_the_enrollments_that_the_checker_needs() {
+    for member in [0, 1] {
+        let mut harness = Harness::new();
+        let round = create_round(&harness, 1);
+        let proof = round.create_invalid_proof(0);
+        submit_transcript(&mut harness, &round, &proof);
+        send_accusations(&mut harness, &round, &proof, 1..7);
+        harness.advance_clock(200);
+        let uploads = remove_enrollments(&mut harness, member..member + 1);
+        harness.change_leader();
+        send_accusations(&mut harness, &round, &proof, 1..7);
+        harness.advance_clock(OBJECTION_TIMEOUT_MS + 1000);
+        assert_eq!(get_exclusion_count(&harness), 0, "member {member}");
+        upload_enrollments(&mut harness, uploads);
+        harness.advance_clock(OBJECTION_TIMEOUT_MS);
+        send_accusations(&mut harness, &round, &proof, 1..15);
+        assert_eq!(get_exclusion_count(&harness), 1, "member {member}");
+    }
+}
+
 /// Member 0 is the accused, and member 1 an accuser.
 #[test]
 fn returned_bundle_waits_for_the_enrollments_that_the_checker_needs_and_its_accused_is_omitted() {
