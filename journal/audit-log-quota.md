@@ -20,3 +20,6 @@ The first design's failure is the test `two_coordinators_cannot_fill_a_low_disk_
 
 **What remains.** The disk still fills down to the setting, and slowly beyond. While no honest coordinator is connected, nothing is limited. On a low disk, an honest coordinator that writes over its 64th beside an idle one is declined,
 and then selects other members. A restart forgets the usage.
+
+**Between real processes.** All three signers of a 2-of-3 group had 6 MB free. With two honest coordinators, 1,500 of 1,500 requests were signed, and no coordinator was declined. With one of them dropping its requests,
+signing stopped after 192, and resumed 1.1 s after the disks had room. Ignoring idle coordinators would not help, since a malicious one would then request a single statement.
