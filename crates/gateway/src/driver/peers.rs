@@ -146,7 +146,15 @@ mod tests {
             tempfile::tempdir().unwrap(),
             Fixture::new(1, 15, 10, 15).manifest,
         );
-        let document = manifest.get_document();
+        let document = &ManifestDocument {
+            gateways: vec![frostproof_protocol::GatewayEntry {
+                name: "gateway-0".parse().unwrap(),
+                key: get_public_key(&derive_node_key("gateway-0")),
+                address: "listed:7000".to_owned(),
+                replication_address: "listed:7001".to_owned(),
+            }],
+            ..manifest.get_document().clone()
+        };
         let check = |name: &str, address: &str| {
             let settings = format!("peer_addresses = {{ {name} = '{address}' }}");
             check_peer_addresses(&build_config(directory.path(), &settings), document)
