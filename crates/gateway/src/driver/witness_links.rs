@@ -14,7 +14,7 @@ use frostproof_protocol::{
     wire::{MAX_FRAME_BYTES, WitnessMessage},
 };
 use frostproof_provision::publication::RegistryKeys;
-use frostproof_replication::{History, Replica, WitnessObjection, Witnesses};
+use frostproof_replication::{History, WitnessObjection, Witnesses};
 use frostproof_transport::{
     Identity, Link, LinkEvent, LinkId, LinkOptions, LinkVersion, spawn_listener,
 };
@@ -49,10 +49,12 @@ impl State {
     }
 
     /// Returns the index of the last entry that needs a witness, unless the replica has stopped.
-    fn update_monitor(&mut self, replica: &Replica) -> Option<u64> {
+    fn update_monitor(&mut self, log: &EditionLog) -> Option<u64> {
+        let replica = &log.replica;
         let (history, last_change_index) = replica.get_history()?;
         self.monitor
             .update_stolen_keys(|key| replica.is_key_stolen(&key.0));
+        self.monitor.set_committed_serial(get_committed_serial(log));
         self.monitor.update_history(history);
         Some(last_change_index)
     }
@@ -65,6 +67,10 @@ fn load_edition(manifest: Arc<Manifest>, registry_keys_path: &Path) -> WitnessEd
         registry_keys: RegistryKeys::load(registry_keys_path).ok(),
         manifest,
     }
+}
+
+fn get_committed_serial(log: &EditionLog) -> u64 {
+    log.reader.get_edition_head().map_or(0, |head| head.serial)
 }
 
 impl WitnessLinks {
@@ -143,13 +149,13 @@ impl WitnessLinks {
         let replica = &log.replica;
         let is_leading = replica.watch_status().borrow().leading_term.is_some();
         let mut state = self.lock_current_state();
-        let last_change_index = state.update_monitor(replica)?;
+        let last_change_index = state.update_monitor(log)?;
         state
             .monitor
             .get_edition_mut()
             .header
             .clone_from(&log.load_state.borrow().header);
-        let serial = log.reader.get_edition_head().map_or(0, |head| head.serial);
+        let serial = get_committed_serial(log);
         let now = state.get_time();
         let (recipients, message) = is_leading.then(|| {
             state
@@ -181,7 +187,7 @@ impl WitnessLinks {
                 continue;
             }
             let mut state = self.lock_current_state();
-            if state.update_monitor(replica).is_some()
+            if state.update_monitor(log).is_some()
                 && let Err(cause) = state.monitor.check_claims(&claims)
             {
                 return cause;

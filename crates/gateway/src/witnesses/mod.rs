@@ -39,6 +39,8 @@ pub struct WitnessMonitor {
     edition: WitnessEdition,
     /// The committed history at the last `update_history`.
     history: History,
+    /// Above the serial of `edition` while this gateway cannot load the committed one.
+    committed_serial: u64,
     reports: Reports,
     schedule: Schedule,
 }
@@ -49,6 +51,7 @@ impl WitnessMonitor {
             node_key,
             edition,
             history: History::default(),
+            committed_serial: 0,
             reports: Reports::default(),
             schedule: Schedule::default(),
         }
@@ -63,11 +66,15 @@ impl WitnessMonitor {
         self.reports.add_stolen_keys(is_stolen);
     }
 
+    pub fn set_committed_serial(&mut self, serial: u64) {
+        self.committed_serial = serial;
+    }
+
     /// `history` must be committed.
     pub fn update_history(&mut self, history: History) {
         self.history = history;
         self.reports
-            .drop_settled_claims(&self.edition, &self.history);
+            .drop_settled_claims(&self.edition, &self.history, self.committed_serial);
     }
 
     /// A node of release 0.3.0 cannot witness.
@@ -138,8 +145,12 @@ impl WitnessMonitor {
 
     /// Fails with the cause if this gateway has to stop.
     pub fn check_claims(&self, claims: &[Claim]) -> Result<(), String> {
-        self.reports
-            .check_claims(claims.iter(), &self.edition, &self.history, 0)
+        self.reports.check_claims(
+            claims.iter(),
+            &self.edition,
+            &self.history,
+            self.committed_serial,
+        )
     }
 
     /// `history` and `log_serial` are those of the highest log. Its own account of the witnesses may be rolled back too,

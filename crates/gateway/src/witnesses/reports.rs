@@ -113,10 +113,16 @@ impl Reports {
         }
     }
 
-    pub fn drop_settled_claims(&mut self, edition: &WitnessEdition, history: &History) {
+    pub fn drop_settled_claims(
+        &mut self,
+        edition: &WitnessEdition,
+        history: &History,
+        log_serial: u64,
+    ) {
         self.claims.retain(|_, claims| {
             claims.retain(|claim| {
-                edition.is_valid(claim) && !edition.is_settled(&claim.checkpoint, history, 0)
+                edition.is_valid(claim)
+                    && !edition.is_settled(&claim.checkpoint, history, log_serial)
             });
             !claims.is_empty()
         });

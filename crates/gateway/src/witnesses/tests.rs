@@ -260,6 +260,16 @@ fn new_incarnation_accepts_the_loss_of_entries_but_not_of_an_edition() {
             monitor.check_cold_start(WITNESS_TIMEOUT, &restore(1), log_serial),
             Ok(())
         );
+        // It keeps running if it cannot load that edition.
+        let claims = monitor.list_claims();
+        for (committed_serial, must_stop) in
+            [(log_serial - 1, serial_increment == 1), (log_serial, false)]
+        {
+            monitor.set_committed_serial(committed_serial);
+            monitor.update_history(restore(1));
+            assert_eq!(monitor.check_claims(&claims).is_err(), must_stop);
+            assert_eq!(monitor.has_claims(), must_stop);
+        }
     }
 }
 
