@@ -54,6 +54,11 @@ The wait also ends when a load fails, so that such a gateway can still say why.
 A start first asked the store whether an edition was committed. A killed process loses the store's last writes, so a young cluster's gateway restarted with none, and
 would have taken a later `manifest` file for the running edition. An empty file beside the gateway's copy now records that the copy was committed.
 
+## A wrong guess about serials
+
+The leadership went to the gateway with the highest serial. But an empty gateway that cannot verify the committed edition keeps its `manifest` file, which can have any serial.
+With a later one it took the leadership and kept it, and the groups that its file lacked signed nothing. A manifest that is not the committed edition now counts as serial 0.
+
 ## The simulator
 
 A ninth of the seeds publish conflicting, forged and undone editions under faults, with loads that lag by up to 500 ms. All of the first 2,000 seeds pass. Of the first 400:

@@ -25,6 +25,7 @@ const TRANSFER_GRACE_PERIOD: Duration = Duration::from_secs(3);
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Reachability {
     coordinators: Vec<PublicKey>,
+    /// 0 while its manifest differs from the committed edition, since a file can have any serial.
     manifest_serial: u64,
     /// Bit i is set if the signer at index i of that manifest answers this gateway's pings.
     signer_bits: Vec<u8>,
@@ -172,9 +173,14 @@ impl Handover {
                 signer_bits[peer.index / 8] |= 1 << (peer.index % 8);
             }
         }
+        let is_current =
+            context.is_edition_committed() || context.reader.get_edition_head().is_none();
         self.own = Reachability {
             coordinators,
-            manifest_serial: context.manifest.get_document().serial,
+            manifest_serial: match is_current {
+                true => context.manifest.get_document().serial,
+                false => 0,
+            },
             signer_bits,
             has_further_links: !self.link_probes.is_empty(),
         };
