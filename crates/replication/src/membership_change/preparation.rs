@@ -69,11 +69,7 @@ impl Preparations {
             );
             return Err(PrepareError::NotReady(cause));
         }
-        let is_unchanged = (self.peers.committed.borrow().as_ref()).is_some_and(|committed| {
-            committed.peers.len() == list.peers.len()
-                && list.peers.iter().all(|peer| committed.has_address(peer))
-        });
-        if is_unchanged {
+        if self.has_committed_peers(&list) {
             return Ok(());
         }
         // One timeout to find the leader, one for its verdict, and one for a leader change.
@@ -81,6 +77,13 @@ impl Preparations {
         let attempt = |_, leader_index| self.call_leader(leader_index, list.clone());
         (self.router.call_leader(deadline, attempt).await)
             .unwrap_or_else(|error| Err(PrepareError::Unavailable(error.to_string())))
+    }
+
+    fn has_committed_peers(&self, list: &PeerList) -> bool {
+        (self.peers.committed.borrow().as_ref()).is_some_and(|committed| {
+            committed.peers.len() == list.peers.len()
+                && list.peers.iter().all(|peer| committed.has_address(peer))
+        })
     }
 
     async fn call_leader(&self, leader_index: usize, list: PeerList) -> Result<Verdict, CallError> {
@@ -115,6 +118,10 @@ impl Preparations {
         if (membership.find_node_id(&requester_key)).is_none_or(|id| membership.is_learner(id)) {
             let cause = "this gateway does not vote; publish at another one".to_owned();
             return Ok(Err(PrepareError::Unavailable(cause)));
+        }
+        // The requester may have failed to load the committed list.
+        if self.has_committed_peers(&list) {
+            return Ok(Ok(()));
         }
         let verdict = self.start_preparation(requester_key, list);
         let mut verdicts = verdict.subscribe();

@@ -375,6 +375,17 @@ async fn voters_follow_the_committed_list_and_not_a_later_configuration() {
 }
 
 #[tokio::test]
+async fn replica_that_lacks_the_committed_list_can_prepare_it_again() {
+    let mut deployment = Deployment::launch(3, &[0, 1, 2]).await;
+    let (leader, followers) = deployment.cluster.wait_for_leader().await;
+    let indexes = [leader, followers[0]];
+    deployment.publish_peers(&indexes, &[leader]);
+    deployment.start_voters(&indexes).await;
+    deployment.serial -= 1;
+    (deployment.prepare_peers(followers[0], &indexes).await).unwrap();
+}
+
+#[tokio::test]
 async fn leader_that_the_list_replaces_lets_a_listed_replica_prepare_it() {
     let mut deployment = Deployment::launch(4, &[0, 1, 2]).await;
     let (leader, followers) = deployment.cluster.wait_for_leader().await;
