@@ -153,11 +153,11 @@ impl EditionFiles {
         )
     }
 
-    /// Writes `edition` to the `manifest` file, if that is earlier and lists other gateways.
+    /// Writes `edition` to the `manifest` file, unless that is later or lists the same gateways.
     pub fn install_gateway_list(&self, edition: &ManifestDocument) -> Result<()> {
         let file = read_manifest(&self.manifest_path)?;
         let file = file.get_document();
-        if file.serial < edition.serial && file.gateways != edition.gateways {
+        if file.serial <= edition.serial && file.gateways != edition.gateways {
             save_manifest(&self.manifest_path, edition)?;
         }
         Ok(())
