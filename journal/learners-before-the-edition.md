@@ -28,6 +28,10 @@ The first test of a re-key showed that. Such a leader now hands over first. Send
 **Wrong guess: a leader always has a committed list to compare with.** The first edition is prepared before any is committed, so it never got a verdict. The crate's tests passed their configuration as
 committed, and only the gateways' tests showed it. The leader now compares the first list with its voters.
 
+**Wrong guess: a list that adds nobody needs no particular leader.** An edition added three gateways, and the next one, published at once, removed the three old ones. The new ones were still learners, so the
+leader stayed, unlisted. No signer or coordinator accepted it, so the promotion was never witnessed and nothing was signed, while all six were ready. A list must now keep a voter that can lead.
+Skipping the witnesses for an unlisted leader would also have ended that, but loses their protection. If the last listed voter dies before the promotion, the same outage lasts until it is replaced.
+
 ## Tests that changed
 
 | former test | replacement |
@@ -47,6 +51,7 @@ Some earlier fault scripts publish before they start a gateway, or re-key in pla
 | Mistaken addresses cannot be corrected | `rekey_in_place_and_mistaken_addresses_are_refused_and_can_be_corrected` |
 | A new address needs a running cluster | `peer_addresses_end_an_outage_in_which_no_edition_can_be_published` |
 | Growth from one gateway times out | `single_gateway_adds_two_others_only_once_they_run` |
+| An emptied gateway knows none of its peers | `emptied_gateway_rejoins_after_both_of_its_first_peers_were_rekeyed` |
 | A replaced key's request is never authorized again | `pending_request_of_a_replaced_key_is_signed_through_its_successor` |
 
 The script for a [leaving voter](leaving-voter-blocked-the-election.md) finds the joint entry by counting long packets, and a committed edition now precedes that. The simulation's tests of the relay cover its case.

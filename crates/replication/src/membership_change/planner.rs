@@ -135,10 +135,15 @@ impl Observation {
         (next != self.membership).then_some(Step::Append(next))
     }
 
-    /// A new replica accepts only the keys of its list, so one of those must lead to add it.
+    /// A new replica accepts only the keys of its list, so one of those must lead to add it. The same
+    /// holds for the witnesses of a promotion, so a list must keep a voter that can lead.
     fn find_preparing_leader(&self) -> Option<u64> {
         let prepared_ids = self.find_node_ids(&self.prepared);
-        if prepared_ids.len() == self.prepared.len() || prepared_ids.contains(&self.leader_id) {
+        let has_all_members = prepared_ids.len() == self.prepared.len();
+        if self.prepared.is_empty()
+            || prepared_ids.contains(&self.leader_id)
+            || has_all_members && !prepared_ids.is_disjoint(&self.writable_ids)
+        {
             return Some(self.leader_id);
         }
         self.find_successor(&(&prepared_ids & &self.find_node_ids(&self.committed.peers)))
@@ -176,7 +181,7 @@ impl Observation {
                 return Err(PrepareError::Unavailable(cause.to_owned()));
             }
             None => {
-                let cause = "the edition keeps no running gateway that votes; add the new gateways first, and remove the others with a further edition";
+                let cause = "the edition keeps no running gateway that votes; add the new gateways first, and remove the others with a further edition once the new ones vote";
                 return Err(PrepareError::NotReady(cause.to_owned()));
             }
         }

@@ -130,6 +130,17 @@ fn promotion_waits_for_the_witnesses_and_a_removal_does_not() {
 }
 
 #[test]
+fn list_of_learners_is_refused_until_they_vote() {
+    let mut leader = Leader::new(&[0, 1, 2, 8, 9]);
+    leader.observation.awaits_witnesses = true;
+    leader.commit_list(&[0, 1, 2, 8, 9]);
+    assert_not_ready(leader.prepare_list(&[8, 9]), "keeps no running gateway");
+    assert_eq!(leader.prepare_list(&[1, 8, 9]), Ok(()));
+    leader.observation.awaits_witnesses = false;
+    assert_eq!(leader.prepare_list(&[8, 9]), Ok(()));
+}
+
+#[test]
 fn refused_list_adds_no_learner() {
     let mut leader = Leader::new(&[0, 1, 8]);
     assert_not_ready(

@@ -209,7 +209,7 @@ async fn single_gateway_adds_two_others_only_once_they_run() -> Result<()> {
 async fn rekey_in_place_and_mistaken_addresses_are_refused_and_can_be_corrected() -> Result<()> {
     let cluster = TestCluster::start(json!([])).await;
     let successor = describe_gateway(&NewNode::create(&cluster, "gateway-3", "gateway-0")?);
-    let mistaken_address = successor.replication_address.clone();
+    let mistaken_addresses = [successor.address, successor.replication_address];
     let rekey_in_place = |document: &mut ManifestDocument| {
         let entry = GatewayEntry {
             name: successor.name,
@@ -224,10 +224,17 @@ async fn rekey_in_place_and_mistaken_addresses_are_refused_and_can_be_corrected(
         "gateway-3 does not answer with its key",
     )
     .await;
-    let move_gateway = |document: &mut ManifestDocument| {
-        document.gateways[1].replication_address = mistaken_address
-    };
-    assert_refused(&cluster, move_gateway, "gateway-1 does not answer").await;
+    let (leader, followers) = wait_for_roles(&cluster).await?;
+    for names in [&[&*leader][..], &followers] {
+        let move_gateways = |document: &mut ManifestDocument| {
+            (document.gateways.iter_mut())
+                .filter(|entry| names.contains(&&*entry.name))
+                .zip(&mistaken_addresses)
+                .for_each(|(entry, address)| entry.replication_address.clone_from(address))
+        };
+        let expected_cause = format!("{} does not answer", names[0]);
+        assert_refused(&cluster, move_gateways, &expected_cause).await;
+    }
     publish_edition(&cluster, |_| ()).await?;
     wait_for_serial(&cluster, 2).await?;
     cluster.sign_release("group-0", 1).await
@@ -245,7 +252,53 @@ async fn follower_that_hangs_during_a_rekey_restarts_without_a_declaration() -> 
     wait_for_removal(&cluster, followers[0]).await?;
     cluster.kill_node(followers[0])?;
     wait_for_voters(&cluster).await?;
-    cluster.wait_until_ready().await
+    cluster.wait_until_ready().await?;
+    let client = connect(&nodes[0], &cluster.cluster.token)?;
+    let is_ready =
+        async || Ok((client.get_status().await?.other_fields["ready"] == true).then_some(()));
+    wait_until("the added gateway is ready", is_ready).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn last_voters_are_removed_only_once_their_successor_votes() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let coordinators = cluster.list_node_names(NodeRole::Coordinator);
+    (coordinators.iter()).try_for_each(|name| cluster.kill_node(name))?;
+    let nodes = [NewNode::create(&cluster, "gateway-3", "gateway-0")?];
+    change_gateways(&cluster, &nodes, &[]).await?;
+    let old_names = ["gateway-0", "gateway-1", "gateway-2"];
+    let edit = |document: &mut ManifestDocument| replace_gateways(document, &[], &old_names);
+    assert_refused(&cluster, edit, "keeps no running gateway that votes").await;
+
+    (coordinators.iter()).try_for_each(|name| cluster.restart_node(name))?;
+    wait_for_voters(&cluster).await?;
+    wait_for_serial(&cluster, 2).await?;
+    let (client, edition) = (
+        connect(&nodes[0], &cluster.cluster.token)?,
+        sign_edition(&cluster, edit)?,
+    );
+    client.publish_manifest(&edition).await?;
+    let is_sole_voter = async || Ok((client.get_status().await?.voters.len() == 1).then_some(()));
+    wait_until("the added gateway is the sole voter", is_sole_voter).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn added_gateway_replaces_its_file_with_the_corrected_edition() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let nodes = [NewNode::create(&cluster, "gateway-3", "gateway-0")?];
+    let edit = |document: &mut ManifestDocument| replace_gateways(document, &nodes, &[]);
+    start_gateways(&cluster, &nodes, |document| {
+        edit(document);
+        document.gateways[3].address = "127.0.0.1:1".to_owned();
+    })
+    .await?;
+    publish_edition(&cluster, edit).await?;
+    let expected = read_manifest(&cluster.cluster.manifest)?;
+    let path = nodes[0].node.config.with_file_name("manifest.json");
+    let is_replaced = async || {
+        Ok((read_manifest(&path)?.get_document() == expected.get_document()).then_some(()))
+    };
+    wait_until("the file holds the committed edition", is_replaced).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -331,26 +384,34 @@ async fn dead_gateway_is_replaced_under_a_new_key_while_another_is_added() -> Re
 async fn peer_addresses_end_an_outage_in_which_no_edition_can_be_published() -> Result<()> {
     let cluster = TestCluster::start(json!([])).await;
     let names = ["gateway-0", "gateway-1", "gateway-2"];
-    names.iter().try_for_each(|name| cluster.kill_node(name))?;
     let moved = cluster.cluster.get_node("gateway-2")?;
+    cluster.kill_node(&moved.name)?;
     let address = format!("{}:{}", moved.host, reserve_ports(1)?[0]);
     fs::remove_dir_all(&moved.data_dir)?;
     edit_config(moved, |config| {
         config["replication_listen"] = address.clone().into()
     })?;
-    for name in names {
-        edit_config(cluster.cluster.get_node(name)?, |config| {
-            let addresses = toml::Table::from_iter([(moved.name.clone(), address.clone().into())]);
-            config.insert("peer_addresses".to_owned(), addresses.into());
-        })?;
-        cluster.restart_node(name)?;
-    }
+    let restart_with_overrides = |addresses: toml::Table| {
+        for name in &names[..2] {
+            edit_config(cluster.cluster.get_node(name)?, |config| {
+                config.insert("peer_addresses".to_owned(), addresses.clone().into());
+            })?;
+        }
+        names.iter().try_for_each(|name| cluster.kill_node(name))?;
+        names.iter().try_for_each(|name| cluster.restart_node(name))
+    };
+    restart_with_overrides(toml::Table::from_iter([(
+        moved.name.clone(),
+        address.clone().into(),
+    )]))?;
     cluster.wait_until_ready().await?;
     publish_edition(&cluster, |document| {
         document.gateways[2].replication_address = address
     })
     .await?;
     wait_for_serial(&cluster, 2).await?;
+    restart_with_overrides(toml::Table::new())?;
+    cluster.wait_until_ready().await?;
     cluster.sign_release("group-0", 1).await
 }
 
