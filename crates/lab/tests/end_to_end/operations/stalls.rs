@@ -13,6 +13,7 @@ use frostproof_node::get_unix_ms;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use super::registry::sign_edition;
 use crate::support::{TestCluster, create_request};
 
 /// Waits until the answer of each running gateway satisfies `is_expected`, and returns the last.
@@ -225,5 +226,26 @@ async fn restarted_gateway_states_the_period_of_its_longest_wait() -> Result<()>
     let restarted_at = Instant::now();
     cluster.restart_node("gateway-0")?;
     assert!(u128::from(get_period_ms().await?) <= restarted_at.elapsed().as_millis());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn leader_that_cannot_verify_the_edition_transfers_the_leadership() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let leader = cluster.wait_for_leader().await?;
+    let config_path = &cluster.cluster.get_node(&leader)?.config;
+    std::fs::remove_file(config_path.with_file_name("registry.pub"))?;
+    let follower_url = &cluster.cluster.gateway_urls[usize::from(leader == "gateway-0")];
+    let options = ClientOptions::new([follower_url], Some(&cluster.cluster.token));
+    let client = Client::new(options)?;
+
+    // Unlike `publish_edition`, this leaves the leader's `manifest` file at serial 1.
+    let edition = sign_edition(&cluster, |_| ())?;
+    client.publish_manifest(&edition).await?;
+    let get_successor =
+        async || Ok((client.get_status().await?.leader).filter(|name| **name != *leader));
+    wait_until("another gateway leads", get_successor).await?;
+    let request = create_request("group-0", "serial 2");
+    client.sign(&request, WAIT_TIMEOUT).await?;
     Ok(())
 }
