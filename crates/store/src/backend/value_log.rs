@@ -101,9 +101,17 @@ impl ValueDirectory {
                 locator.length
             )));
         }
-        let file = (File::options().write(true)).open(self.get_segment_path(locator.segment))?;
+        let file = self.open_segment(locator.segment)?;
         file.write_all_at(&record, locator.offset.into())?;
         file.sync_data()
+    }
+
+    /// Creates the file durably if it is missing.
+    fn open_segment(&self, segment: u32) -> io::Result<File> {
+        let path = self.get_segment_path(segment);
+        let file = (File::options().write(true).create(true).truncate(false)).open(path)?;
+        File::open(&self.0)?.sync_all()?;
+        Ok(file)
     }
 
     pub(super) fn remove_segment(&self, segment: u32) -> io::Result<()> {
@@ -220,10 +228,8 @@ impl ValueWriter {
         let file = match &self.head_file {
             Some(file) => file,
             None => {
-                let path = self.directory.get_segment_path(self.head_segment);
-                let file = (File::options().write(true).create(true).truncate(false)).open(path)?;
+                let file = self.directory.open_segment(self.head_segment)?;
                 file.set_len(offset)?;
-                File::open(&self.directory.0)?.sync_all()?;
                 self.head_file.insert(file)
             }
         };

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, io, path::PathBuf};
 
+use frostproof_store::Scrubber;
 use sha2::{Digest, Sha256};
 
 use super::*;
@@ -349,4 +350,20 @@ fn damaged_version_1_store_is_refused_and_kept() {
     let statement_prefix = 4;
     remove_first_key(&source, statement_prefix);
     assert!(open_twice(&read_files(directory.path()), "no statement").is_none());
+}
+
+#[test]
+fn scrub_rebuilds_a_deleted_segment_from_the_values_of_a_peer() {
+    let (files, states) = create_store_files();
+    let directories = [(); 2].map(|()| write_files(&files));
+    let [mut store, mut peer] =
+        (directories.each_ref()).map(|directory| Store::open(directory.path()).unwrap());
+    let segment_path = "generation-1/values/0000000000";
+    fs::remove_file(directories[0].path().join(segment_path)).unwrap();
+    let (scrubber, peer_view) = (Scrubber::new(&store), peer.create_snapshot().unwrap());
+    for key in scrubber.verify_values(0).unwrap().unwrap().damaged_keys {
+        let value = peer_view.read_value(&key).unwrap().unwrap();
+        scrubber.repair_value(&key, &value).unwrap();
+    }
+    assert!(export_state(&mut store).ok().as_ref() == states.last());
 }
