@@ -18,7 +18,8 @@ A lost gateway can return only with an empty data directory. Until it does, or l
 without a leader needs a new declaration.";
 
 const LOSS_NOTICE: &str = "\
-Once all gateways are upgraded from 0.3.0, this also refuses the pending requests with the code `restored`.
+Once all gateways are upgraded from 0.3.0, this also refuses the pending requests with the code `restored`,
+unless the remaining gateways already have a leader.
 Revocations may be lost: check `frostproof tokens list`, and revoke those tokens again.";
 
 const RESTORE_NOTICE: &str = "\
