@@ -65,6 +65,11 @@ impl Proposer {
                 request_id,
                 outcome,
             }
+            | Command::FinishAt {
+                request_id,
+                outcome,
+                ..
+            }
             | Command::FinishWithUnconfirmedTime {
                 request_id,
                 outcome,

@@ -72,13 +72,20 @@ impl Context {
         self.outputs.push_back(Output::Propose(Box::new(command)));
     }
 
-    pub(crate) fn propose_result(&mut self, request_id: RequestId, result: RequestResult) {
+    pub(crate) fn propose_result(
+        &mut self,
+        sequence: u64,
+        request_id: RequestId,
+        result: RequestResult,
+    ) {
         let depends_on_edition = depends_on_edition(&result);
         let outcome = Outcome {
             finished_at_unix_ms: self.now.unix_ms,
             result,
         };
-        let command = self.reader.create_finish_command(request_id, outcome);
+        let command = self
+            .reader
+            .create_finish_command(sequence, request_id, outcome);
         self.propose(match depends_on_edition {
             true => Command::InEdition {
                 digest: self.manifest.get_digest(),

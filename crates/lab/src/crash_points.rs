@@ -130,7 +130,7 @@ impl Hooks<Gateway> for CrashPoints {
             SendDocument(_, Document::Case(_)) => Some("send_case"),
             SendDocument(_, Document::Evidence { .. }) => Some("send_evidence"),
             Propose(command) => match **command {
-                Command::Finish { .. } => Some("propose_result"),
+                Command::Finish { .. } | Command::FinishAt { .. } => Some("propose_result"),
                 Command::OpenCase(_) => Some("propose_case"),
                 Command::Exclude { .. } => Some("propose_exclusion"),
                 Command::Ban { .. } => Some("propose_ban"),

@@ -47,11 +47,16 @@ impl Applier<'_> {
             Command::Finish {
                 request_id,
                 outcome,
-            } => self.finish_request(request_id, outcome, true)?,
+            } => self.finish_request(request_id, None, outcome, true)?,
             Command::FinishWithUnconfirmedTime {
                 request_id,
                 outcome,
-            } => self.finish_request(request_id, outcome, false)?,
+            } => self.finish_request(request_id, None, outcome, false)?,
+            Command::FinishAt {
+                sequence,
+                request_id,
+                outcome,
+            } => self.finish_request(request_id, Some(sequence), outcome, true)?,
             Command::SavePublicShares(record) => return self.save_public_shares(&record),
             Command::SaveEnrollment(enrollment) => return self.save_enrollment(&enrollment),
             Command::OpenCase(record) => self.open_case(record)?,
@@ -241,10 +246,13 @@ impl Applier<'_> {
     fn finish_request(
         &mut self,
         request_id: RequestId,
+        expected_sequence: Option<u64>,
         outcome: Outcome,
         is_time_confirmed: bool,
     ) -> io::Result<bool> {
-        let Some(sequence) = self.find_pending_sequence(&request_id)? else {
+        let is_expected =
+            |sequence: &u64| expected_sequence.is_none_or(|expected| expected == *sequence);
+        let Some(sequence) = self.find_pending_sequence(&request_id)?.filter(is_expected) else {
             return Ok(false);
         };
         if !is_time_confirmed && sequence >= self.read_unconfirmed_end_sequence()? {
@@ -276,16 +284,18 @@ impl Applier<'_> {
         }
         // The working set holds the state before this batch.
         let working_set = self.reader.lock();
-        let earlier_requests =
-            (working_set.pending_order.values()).map(|id| &working_set.pending[id].request);
+        let earlier_requests = (working_set.pending_order.iter())
+            .map(|(sequence, id)| (*sequence, working_set.pending[id].request.clone()));
         let new_requests = self.events.iter().filter_map(|event| match event {
-            StoreEvent::Accepted { request, .. } => Some(request),
+            StoreEvent::Accepted {
+                sequence, request, ..
+            } => Some((*sequence, request.clone())),
             _ => None,
         });
-        let requests = earlier_requests.chain(new_requests).cloned().collect_vec();
+        let requests = earlier_requests.chain(new_requests).collect_vec();
         drop(working_set);
         let mut is_changed = false;
-        for request in requests {
+        for (sequence, request) in requests {
             let outcome = Outcome {
                 finished_at_unix_ms: unix_ms.max(request.header.accepted_at_unix_ms),
                 result: RequestResult::Refused {
@@ -293,7 +303,7 @@ impl Applier<'_> {
                     detail: "the request was pending in the data that remained after a loss, and may have been cancelled or signed later".to_owned(),
                 },
             };
-            is_changed |= self.finish_request(request.header.id, outcome, true)?;
+            is_changed |= self.finish_request(request.header.id, Some(sequence), outcome, true)?;
         }
         Ok(is_changed)
     }

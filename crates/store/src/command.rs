@@ -154,6 +154,13 @@ pub enum Command {
     RefusePending {
         unix_ms: u64,
     },
+    /// Replaces `Finish`. Ignored unless the request has this sequence: retention frees an id for
+    /// another statement, and a proposal can be delayed for any time.
+    FinishAt {
+        sequence: u64,
+        request_id: RequestId,
+        outcome: Outcome,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

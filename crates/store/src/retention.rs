@@ -221,8 +221,18 @@ impl StoreReader {
 
     /// At command version 3, the leader may run release 0.3.0, whose retention trusts the time of a
     /// plain `Finish`. That time is from one clock.
-    pub fn create_finish_command(&self, request_id: RequestId, outcome: Outcome) -> Command {
+    pub fn create_finish_command(
+        &self,
+        sequence: u64,
+        request_id: RequestId,
+        outcome: Outcome,
+    ) -> Command {
         match self.get_command_version() {
+            4.. => Command::FinishAt {
+                sequence,
+                request_id,
+                outcome,
+            },
             3 => Command::FinishWithUnconfirmedTime {
                 request_id,
                 outcome,

@@ -142,7 +142,8 @@ pub(super) async fn cancel_request(
             finished_at_unix_ms: get_unix_ms(),
             result,
         };
-        let command = (state.reader).create_finish_command(stored.header.id, outcome);
+        let command =
+            (state.reader).create_finish_command(stored.sequence, stored.header.id, outcome);
         proposer.propose_authorized(&caller.token, command).await?;
         // The first committed outcome wins, and this gateway may not have applied it.
         caller.received_at = Instant::now();

@@ -11,8 +11,8 @@ use crate::context::{Context, depends_on_edition};
 
 #[derive(Default)]
 pub(super) struct Refusals {
-    /// Decided, and not proposed yet.
-    results: HashMap<RequestId, RequestResult>,
+    /// Decided, and not proposed yet, with each request's sequence.
+    results: HashMap<RequestId, (u64, RequestResult)>,
     queue: FairQueue<GroupIndex, RequestId>,
     /// One batch at most, so that thousands of refusals do not delay the other groups' commits.
     proposed_ids: HashSet<RequestId>,
@@ -34,10 +34,10 @@ impl Refusals {
         while self.proposed_ids.len() < MAX_BATCH_SIZE
             && let Some((_, id)) = self.queue.pop()
         {
-            if let Some(result) = self.results.remove(&id) {
+            if let Some((sequence, result)) = self.results.remove(&id) {
                 self.proposed_ids.insert(id);
                 context.metrics.refused_requests.inc();
-                context.propose_result(id, result);
+                context.propose_result(sequence, id, result);
             }
         }
     }
@@ -97,14 +97,15 @@ impl Dispatcher {
         id: RequestId,
         result: RequestResult,
     ) {
+        let sequence = self.requests[&id].key.sequence;
         if depends_on_edition(&result) {
             // The load of the committed edition decides again.
             if !context.is_edition_committed() {
                 return;
             }
-            (self.refusals.conditional_sequences).insert(id, self.requests[&id].key.sequence);
+            (self.refusals.conditional_sequences).insert(id, sequence);
         }
-        self.refusals.results.insert(id, result);
+        self.refusals.results.insert(id, (sequence, result));
         self.refusals
             .queue
             .push_back(self.requests[&id].group_index, id, ROUND_COST);

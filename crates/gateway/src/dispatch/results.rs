@@ -131,7 +131,7 @@ impl Dispatcher {
             attempts: answer.attempts,
         };
         self.coordinators.record_signature(context.now.monotonic);
-        context.propose_result(id, result);
+        context.propose_result(key.sequence, id, result);
         self.remove_request(context, id, Some(index));
 
         let group = &mut self.groups[group_index];

@@ -54,6 +54,25 @@ fn leader_proposes_nothing_new_before_command_version_4() {
 }
 
 #[test]
+fn delayed_result_does_not_finish_a_later_request_with_the_same_id() {
+    let mut harness = Harness::new();
+    let id = harness.submit_request("group-1", "a", NO_DEADLINE);
+    let dispatch = harness.dispatches.pop_front().unwrap();
+    harness.commit_delay = Duration::from_secs(60);
+    harness.return_signature(&dispatch);
+    let (_, result_command) = harness.uncommitted_commands.pop_front().unwrap();
+    harness.commit_delay = Duration::ZERO;
+    harness.commit_command(result_command.clone());
+    set_admin_period(&mut harness, 1);
+    harness.advance_clock(3000);
+    assert_eq!(get_pruned_count(&harness), 1);
+
+    assert_eq!(harness.submit_request("group-1", "a", NO_DEADLINE), id);
+    harness.commit_command(result_command);
+    assert!(harness.reader.is_pending(&id));
+}
+
+#[test]
 fn wall_clock_moves_only_the_offset_metric() {
     let mut harness = Harness::new();
     commit_cancelled_request(&mut harness, "a");

@@ -32,7 +32,10 @@ impl Simulation {
     /// Random times would rarely fall between the steps of a case, which take milliseconds.
     pub fn trigger_fault(&mut self, proposed_command: &Command) {
         let probability = match proposed_command {
-            Command::Authorized { .. } | Command::Finish { .. } | Command::Tick { .. } => 0.15,
+            Command::Authorized { .. }
+            | Command::Finish { .. }
+            | Command::FinishAt { .. }
+            | Command::Tick { .. } => 0.15,
             _ => 0.8,
         };
         if self.plan.has_triggered_faults && self.rng.random_bool(probability) {

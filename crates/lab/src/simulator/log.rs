@@ -100,7 +100,7 @@ fn get_command_name(command: &Command) -> &'static str {
     match command {
         Command::Accept { .. } => "submit",
         Command::Authorized { command, .. } => get_command_name(command),
-        Command::Finish { .. } => "finish",
+        Command::Finish { .. } | Command::FinishAt { .. } => "finish",
         Command::OpenCase(_) => "open case",
         Command::SaveAnswers { .. } => "save answers",
         Command::Exclude { .. } => "exclude",

@@ -158,6 +158,8 @@ fn loss_refuses_the_pending_requests_of_any_batch_from_version_4() {
 #[test]
 fn state_does_not_depend_on_the_batches() {
     let requests = ["a", "b", "c"].map(|key| create_request("g", key, b""));
+    let mut reused_request = Request::clone(&requests[1]);
+    reused_request.header.accepted_at_unix_ms += 2000;
     let token = create_token(1, 0, 1000);
     let commands = [
         create_accept(&requests[0]),
@@ -175,6 +177,8 @@ fn state_does_not_depend_on_the_batches() {
         create_accept(&requests[2]).require_token(token.token_hash),
         create_accept(&requests[0]),
         create_prune(0),
+        create_accept(&Arc::new(reused_request)),
+        Command::RefusePending { unix_ms: 0 },
     ];
     let apply_in_batches = |batch_size: usize| {
         let (_directory, mut store) = open_started_store();
@@ -193,6 +197,8 @@ fn state_does_not_depend_on_the_batches() {
         [
             Response::Unauthorized,
             Response::Unchanged,
+            Response::Applied,
+            Response::Applied,
             Response::Applied
         ]
     );
