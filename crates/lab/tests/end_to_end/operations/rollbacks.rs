@@ -43,7 +43,7 @@ fn list_witnesses(cluster: &TestCluster) -> Vec<&str> {
 
 /// Signs until each witness has written three checkpoints. They are a second apart at a signer, so the
 /// leader has recorded by then that members are witnesses.
-async fn wait_for_checkpoints(cluster: &TestCluster, client: &Client) {
+pub async fn wait_for_checkpoints(cluster: &TestCluster, client: &Client) {
     let read_checkpoints = |name: &&str| {
         let data_dir = &cluster.cluster.get_node(name).unwrap().data_dir;
         ["checkpoints.0", "checkpoints.1"].map(|name| fs::read(data_dir.join(name)).ok())

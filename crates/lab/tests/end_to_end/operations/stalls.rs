@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use frostproof::cluster::NodeRole;
 use frostproof_client::{Client, ClientOptions};
+use frostproof_gateway::skip_witnesses;
 use frostproof_lab::{
     harness::{WAIT_TIMEOUT, wait_until},
     http::create_client_builder,
@@ -13,7 +14,7 @@ use frostproof_node::get_unix_ms;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use super::registry::sign_edition;
+use super::{dead_gateway::load_config, registry::sign_edition, rollbacks::wait_for_checkpoints};
 use crate::support::{TestCluster, create_request};
 
 /// Waits until the answer of each running gateway satisfies `is_expected`, and returns the last.
@@ -184,6 +185,7 @@ async fn slow_member_is_listed_while_every_signature_needs_it() -> Result<()> {
 #[tokio::test(flavor = "multi_thread")]
 async fn restarted_gateways_report_no_outage_until_signers_could_reconnect() -> Result<()> {
     let cluster = TestCluster::start(json!([])).await;
+    wait_for_checkpoints(&cluster, &cluster.client).await;
     let gateways = cluster.list_node_names(NodeRole::Gateway);
     gateways
         .iter()
@@ -193,6 +195,12 @@ async fn restarted_gateways_report_no_outage_until_signers_could_reconnect() -> 
     gateways
         .iter()
         .try_for_each(|name| cluster.restart_node(name))?;
+    // The cold start would wait for ten members, and only nine run.
+    for name in gateways {
+        let config = load_config(&cluster, name);
+        let skip_wait = async || Ok(skip_witnesses(&config).await.ok());
+        wait_until(&format!("{name} skips the witnesses"), skip_wait).await?;
+    }
     let find_outage = async || {
         let status = cluster.client.get_status().await.ok();
         Ok(status.filter(|status| status.other_fields["unavailable_group_count"] == 4))
