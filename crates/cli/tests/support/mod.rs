@@ -177,6 +177,11 @@ pub fn start_cluster(shell: &mut Shell, formats: &[Format]) -> Supervisor {
     let build_command = |node: &Node| Some(node.build_command(PROGRAM.as_ref()));
     supervisor.start_nodes(build_command).unwrap();
     supervisor.wait_until_ready(TIMEOUT).unwrap();
+    // A new cluster serves from its `manifest` files until the leader has committed that edition.
+    let cluster = supervisor.get_cluster();
+    for node in &cluster.nodes[..cluster.gateway_urls.len()] {
+        wait_until(|| node.data_dir.join("edition-committed").exists());
+    }
     supervisor
 }
 

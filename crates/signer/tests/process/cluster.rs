@@ -102,8 +102,8 @@ impl Listener {
         let current_id = self.link.as_ref().unwrap().get_id();
         loop {
             match wait_for(self.events.recv()).await.unwrap() {
-                // A report of the manifest's serial.
-                LinkEvent::Frame(_, frame) if frame[0] == u8::MAX => {}
+                // Reports of the stored checkpoints and of the manifest's serial.
+                LinkEvent::Frame(_, frame) if matches!(frame[0], 0xfe | 0xff) => {}
                 LinkEvent::Frame(id, frame) if id == current_id => return frame.into(),
                 LinkEvent::Disconnected(id) if id == current_id => panic!("the link ended"),
                 _ => {}
