@@ -2,9 +2,11 @@
 
 use frostproof::cluster::{NodeRole, Signal, Supervisor};
 use frostproof_protocol::{Format, ManifestDocument, RequesterEntry};
-use frostproof_provision::{LOADED_EDITION_FILE_NAME, read_manifest, save_manifest};
+use frostproof_provision::{read_manifest, save_manifest};
 
-use crate::support::{PROGRAM, Shell, TIMEOUT, call_gateway, start_cluster, wait_until};
+use crate::support::{
+    PROGRAM, Shell, TIMEOUT, call_gateway, create_cluster, start_all_nodes, wait_until,
+};
 
 /// Returns the value of `metric` on each node of `role`.
 fn read_metric(supervisor: &Supervisor, role: NodeRole, metric: &str) -> Vec<u64> {
@@ -55,17 +57,10 @@ fn reload_nodes(supervisor: &mut Supervisor, serial: u64) {
     }
 }
 
-/// A node without its record of the previous edition loads one that it would otherwise refuse.
-fn restart_without_records(supervisor: &mut Supervisor, serial: u64) {
-    for node in supervisor.get_cluster().nodes.clone() {
-        supervisor.kill_node(&node.name).unwrap();
-        std::fs::remove_file(node.data_dir.join(LOADED_EDITION_FILE_NAME)).unwrap();
-    }
-    supervisor
-        .start_nodes(|node| Some(node.build_command(PROGRAM.as_ref())))
-        .unwrap();
-    supervisor.wait_until_ready(TIMEOUT).unwrap();
-    reload_nodes(supervisor, serial);
+enum EditionDelivery {
+    Reload,
+    /// Nodes that have run no earlier edition load one that they would otherwise refuse.
+    FirstStart,
 }
 
 /// Waits for as many declines as one signing set has members, and requires that no share was sent.
@@ -82,12 +77,15 @@ fn assert_only_declines(supervisor: &Supervisor) {
 /// `widen` gets a new requester, whose key is in `new.key`.
 fn check_widening(
     widen: fn(&mut ManifestDocument, RequesterEntry),
-    load_edition: fn(&mut Supervisor, u64),
+    delivery: EditionDelivery,
     sign_options: &str,
     expected_term: &str,
 ) {
     let mut shell = Shell::start();
-    let mut supervisor = start_cluster(&mut shell, &[Format::Dsse]);
+    let mut supervisor = create_cluster(&mut shell, &[Format::Dsse]);
+    if let EditionDelivery::Reload = delivery {
+        start_all_nodes(&mut supervisor);
+    }
     let key = shell.run("frostproof keys generate --key-file new.key 2>/dev/null");
     let requester = RequesterEntry {
         name: "intruder".parse().unwrap(),
@@ -98,7 +96,10 @@ fn check_widening(
     edit_manifests(&supervisor, 2, |document| {
         widen(document, requester.clone())
     });
-    load_edition(&mut supervisor, 2);
+    if let EditionDelivery::FirstStart = delivery {
+        start_all_nodes(&mut supervisor);
+    }
+    reload_nodes(&mut supervisor, 2);
     shell.run(&format!(
         "echo text > file; frostproof sign --group group-0 {sign_options} file &"
     ));
@@ -138,7 +139,7 @@ const CLIENT_OPTIONS: &str = "--requester-key new.key --manifest cluster/manifes
 fn replaced_requester_key_needs_approval() {
     check_widening(
         |document, requester| document.requesters.last_mut().unwrap().key = requester.key,
-        restart_without_records,
+        EditionDelivery::FirstStart,
         CLIENT_OPTIONS,
         "+ Sign whatever client-0 (SHA256:",
     );
@@ -152,7 +153,7 @@ fn added_requester_needs_approval() {
     };
     check_widening(
         add_requester,
-        reload_nodes,
+        EditionDelivery::Reload,
         CLIENT_OPTIONS,
         "+ Sign whatever intruder (SHA256:",
     );
@@ -162,7 +163,7 @@ fn added_requester_needs_approval() {
 fn raw_format_needs_approval() {
     check_widening(
         |document, _| document.groups[0].formats = vec![Format::Raw],
-        reload_nodes,
+        EditionDelivery::Reload,
         "--format raw",
         "+ Sign in the format raw: any bytes",
     );

@@ -161,6 +161,12 @@ impl Drop for Shell {
 
 /// Starts one 10-of-15 group under the shell's directory, and exports the client's variables.
 pub fn start_cluster(shell: &mut Shell, formats: &[Format]) -> Supervisor {
+    let mut supervisor = create_cluster(shell, formats);
+    start_all_nodes(&mut supervisor);
+    supervisor
+}
+
+pub fn create_cluster(shell: &mut Shell, formats: &[Format]) -> Supervisor {
     let options = ClusterOptions {
         dealer: DealerOptions {
             formats: formats.to_vec(),
@@ -173,7 +179,10 @@ pub fn start_cluster(shell: &mut Shell, formats: &[Format]) -> Supervisor {
     shell.run(&format!(
         "export FROSTPROOF_URL={urls} FROSTPROOF_TOKEN={token}"
     ));
-    let mut supervisor = Supervisor::new(cluster).unwrap();
+    Supervisor::new(cluster).unwrap()
+}
+
+pub fn start_all_nodes(supervisor: &mut Supervisor) {
     let build_command = |node: &Node| Some(node.build_command(PROGRAM.as_ref()));
     supervisor.start_nodes(build_command).unwrap();
     supervisor.wait_until_ready(TIMEOUT).unwrap();
@@ -182,7 +191,6 @@ pub fn start_cluster(shell: &mut Shell, formats: &[Format]) -> Supervisor {
     for node in &cluster.nodes[..cluster.gateway_urls.len()] {
         wait_until(|| node.data_dir.join("edition-committed").exists());
     }
-    supervisor
 }
 
 /// Makes one call, with no retry, and returns its status and its body.
