@@ -24,7 +24,7 @@ RETIRED_GROUP = "group-193"
 UNAPPROVED_GROUP = "group-198"
 UNAPPROVED_REQUESTER = "client-1"
 OLD_COORDINATOR, NEW_COORDINATOR = "coordinator-1", "coordinator-4"
-# By serial: the node that leaves, the node that joins, and the node whose addresses that one takes.
+# By serial: the node that leaves, the node that joins, and the node whose machine that one takes.
 REPLACEMENTS = {
     2: (OLD_COORDINATOR, NEW_COORDINATOR, OLD_COORDINATOR),
     3: ("gateway-4", "gateway-5", "gateway-4"),
@@ -33,6 +33,8 @@ REPLACEMENTS = {
 }
 # A retired coordinator keeps its address in the manifest.
 NEW_COORDINATOR_PORT = 6999
+# A re-keyed gateway runs beside its predecessor, so its ports are higher by this offset.
+REKEY_PORT_OFFSET = 100
 
 
 def derive_key(name: str) -> SigningKey:
@@ -41,6 +43,11 @@ def derive_key(name: str) -> SigningKey:
 
 def derive_public_key(name: str) -> str:
     return bytes(derive_key(name).verify_key).hex()
+
+
+def offset_port(address: str) -> str:
+    host, port = address.split(":")
+    return f"{host}:{int(port) + REKEY_PORT_OFFSET}"
 
 
 def build_edition(first_edition_path: Path, serial: int) -> Any:
@@ -63,6 +70,8 @@ def build_edition(first_edition_path: Path, serial: int) -> Any:
             manifest["coordinators"].append(entry | {"address": address})
             model["retired"] = True
             continue
+        if old_name and new_name:
+            entry |= {key: offset_port(model[key]) for key in ("address", "replication_address")}
         if old_name:
             manifest["gateways"].remove(model)
             requester = next(item for item in manifest["requesters"] if item["name"] == old_name)

@@ -26,6 +26,7 @@ LATE_START_DELAY_S = 2
 LEADER_PAUSE_S = 4
 PAUSED_MEMBER_COUNT = 6
 RECORDING_DURATION_S = 550
+ADDED_GATEWAY_FILE_NAME = "added-gateway.json"
 # Of /proc/PID/stat, counted from the field after the command name.
 STATE_FIELD, THREAD_COUNT_FIELD, START_TIME_FIELD = 0, 17, 19
 
@@ -66,6 +67,11 @@ def is_ready(node: Any) -> bool:
         return True
 
 
+def offset_ports(config: str, setting_pattern: str) -> str:
+    pattern = rf'(?m)^({setting_pattern}) = "(.*)"'
+    return re.sub(pattern, lambda match: f'{match[1]} = "{layout.offset_port(match[2])}"', config)
+
+
 class Machine:
     def __init__(self, directory: Path, hosts: list[str], host: str) -> None:
         self.directory, self.hosts, self.host = directory, hosts, host
@@ -76,6 +82,8 @@ class Machine:
     def _load_cluster(self) -> None:
         self.cluster = json.loads((self.directory / "cluster.json").read_text())
         self.nodes = [node for node in self.cluster["nodes"] if node["host"] == self.host]
+        if (path := self.directory / ADDED_GATEWAY_FILE_NAME).exists():
+            self.nodes = [json.loads(path.read_text())]
         self.members = {group["id"]: group["members"] for group in self.cluster["groups"]}
         os.environ["FROSTPROOF_URL"] = ",".join(self.cluster["gateway_urls"])
         os.environ["FROSTPROOF_TOKEN"] = self.cluster["token"]
@@ -263,29 +271,58 @@ class Machine:
         run_command("frostproof", "manifest", "sign", directory, "--key-file", key_path)
         run_command("frostproof", "manifest", "publish", directory)
 
-    def replace_node(self, serial: str) -> None:
-        """Follow an edition as docs/setup.md and docs/gateways.md say."""
-        old_name, new_name, _ = layout.REPLACEMENTS[int(serial)]
+    def replace_coordinator(self, serial: str) -> None:
+        """Follow "Later editions" in docs/setup.md."""
         node = self.nodes[0]
-        if old_name and node["role"] == "gateway":
-            wait_until(
-                f"{old_name} has left the voters",
-                lambda: old_name not in self._fetch_status(layout.BACKUP_MACHINE)["voters"],
-                timeout_s=15,
-            )
         self._stop_process(node["name"], signal.SIGTERM)
-        if not new_name:
-            return
-        self._write_key(Path(node["key_file"]), new_name)
-        if node["role"] == "coordinator":
-            config_path, setting = Path(node["config"]), r'(?m)^(listen = ".*:)\d+'
-            config = re.sub(
-                setting, rf"\g<1>{layout.NEW_COORDINATOR_PORT}", config_path.read_text()
-            )
-            manifest_path = self._write_edition(int(serial)) / "manifest.json"
-            config_path.write_text(config.replace("../../manifest.json", str(manifest_path)))
-            (self.directory / f"{node['name']}.replaced").touch()
-        self.start(*([] if old_name else [f"{self.name}=empty"]))
+        self._write_key(Path(node["key_file"]), layout.NEW_COORDINATOR)
+        config_path, setting = Path(node["config"]), r'(?m)^(listen = ".*:)\d+'
+        config = re.sub(setting, rf"\g<1>{layout.NEW_COORDINATOR_PORT}", config_path.read_text())
+        manifest_path = self._write_edition(int(serial)) / "manifest.json"
+        config_path.write_text(config.replace("../../manifest.json", str(manifest_path)))
+        (self.directory / f"{node['name']}.replaced").touch()
+        self.start()
+
+    def add_gateway(self, serial: str) -> None:
+        """Start the edition's added gateway, as docs/gateways.md requires before a publication."""
+        old_name, new_name, _ = layout.REPLACEMENTS[int(serial)]
+        assert new_name, f"edition {serial} adds no gateway"
+        model = self.nodes[0]
+        # The configuration's `manifest` is ../../manifest.json.
+        node_directory = self._write_edition(int(serial)) / "nodes" / new_name
+        shutil.copytree(Path(model["config"]).parent, node_directory)
+        config_path, key_path = node_directory / "config.toml", node_directory / "node.key"
+        self._write_key(key_path, new_name)
+        data_directory = Path(model["data_dir"]).with_name(new_name)
+        data_directory.mkdir()
+        config = config_path.read_text().replace(model["data_dir"], str(data_directory))
+        # The final configuration keeps the ports that the clients and `is_ready` know.
+        config = offset_ports(config, "listen|replication_listen") if old_name else config
+        config_path.write_text(config)
+        node = model | {"name": new_name, "config": str(config_path), "key_file": str(key_path)}
+        node["data_dir"] = str(data_directory)
+        (self.directory / ADDED_GATEWAY_FILE_NAME).write_text(json.dumps(node))
+        if old_name:
+            config_path = node_directory / "initial-config.toml"
+            config_path.write_text(offset_ports(config, "http_listen|metrics_listen"))
+        self._start_node(node | {"config": config_path})
+
+    def finish_gateway_change(self, serial: str) -> None:
+        """Wait for the edition's voters, and stop the gateway that it removes."""
+        old_name, new_name, _ = layout.REPLACEMENTS[int(serial)]
+        edition = layout.build_edition(self.directory / "edition-1.json", int(serial))
+        expected_voters = {gateway["name"] for gateway in edition["gateways"]}
+        wait_until(
+            f"the voters are {sorted(expected_voters)}",
+            lambda: set(self._fetch_status(layout.BACKUP_MACHINE)["voters"]) == expected_voters,
+            timeout_s=15,
+        )
+        if old_name:
+            self._stop_process(old_name, signal.SIGTERM)
+        if old_name and new_name:
+            # The clients' URLs are fixed, so the successor restarts on the released HTTP port.
+            self._stop_process(new_name, signal.SIGTERM)
+            self.start()
 
     def declare_lost(self, name: str) -> None:
         """The command fails until the remaining gateways are running."""
@@ -329,7 +366,8 @@ class Machine:
         """Follow "Restore" in docs/gateways.md. Run it on all gateways, once all are stopped."""
         node, serial = self.nodes[0], max(layout.REPLACEMENTS)
         shutil.rmtree(node["data_dir"])
-        shutil.copy(self._write_edition(serial) / "manifest.json", self.directory)
+        edition = layout.build_edition(self.directory / "edition-1.json", serial)
+        (Path(node["config"]).parents[2] / "manifest.json").write_text(json.dumps(edition))
         if self.name != layout.BACKUP_MACHINE:
             self.start()
             return
