@@ -1,9 +1,9 @@
 //! Rollbacks that the gateways' own disks cannot show: of a majority, or to before a change of the gateways.
 
-use std::fs;
+use std::{fs, future::pending};
 
 use anyhow::Result;
-use frostproof::cluster::NodeRole;
+use frostproof::cluster::{NodeRole, Supervisor};
 use frostproof_client::{Client, ClientOptions};
 use frostproof_gateway::{declare_lost, restore_backup, skip_witnesses};
 use frostproof_lab::{
@@ -136,6 +136,20 @@ async fn rolled_back_cluster_stays_closed_until_a_restore_and_each_restore_has_a
     assert!(terms[1] > terms[0] + (1 << 32), "{terms:?}");
 }
 
+/// Returns the gateways that have exited since the last call, and asserts that `signer-0` stopped them.
+fn reap_rolled_back_gateways(cluster: &TestCluster) -> Vec<&str> {
+    let exits = cluster.supervise(Supervisor::reap_exited_nodes);
+    Vec::from_iter(exits.iter().map(|(name, _)| {
+        let node = cluster.cluster.get_node(name).unwrap();
+        let log = fs::read_to_string(&node.log).unwrap();
+        assert!(
+            log.contains("rolled back: signer-0 holds a checkpoint"),
+            "{name} exited with another cause: {log}"
+        );
+        node.name.as_str()
+    }))
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn cluster_that_skipped_the_witnesses_stops_when_one_signer_reports() {
     let cluster = roll_back_gateways().await;
@@ -154,20 +168,26 @@ async fn cluster_that_skipped_the_witnesses_stops_when_one_signer_reports() {
     cluster.restart_node("signer-0").unwrap();
     let mut exited_names = Vec::new();
     let has_lost_majority = async || {
-        exited_names.extend(cluster.reap_exited_nodes());
+        exited_names.extend(reap_rolled_back_gateways(&cluster));
         Ok((exited_names.len() >= 2).then_some(()))
     };
     wait_until("two gateways exit", has_lost_majority)
         .await
         .unwrap();
-    let mut names = GATEWAYS.to_vec();
-    names.retain(|name| exited_names.iter().any(|exited| exited.starts_with(name)));
-    for name in &names {
-        wait_for_log_line(&cluster, name, "rolled back: signer-0 holds a checkpoint")
-            .await
-            .unwrap();
+    // The third exits too if it passed its read barrier in time, and the others then wait for it.
+    let restart_third_gateway = async {
+        let get_exit = async || Ok(reap_rolled_back_gateways(&cluster).pop());
+        let name = wait_until("the third gateway exits", get_exit).await;
+        let name = name.unwrap();
+        assert!(!exited_names.contains(&name), "{name} exited again");
+        cluster.restart_node(name).unwrap();
+        pending().await
+    };
+    tokio::select! {
+        biased;
+        () = start_blocked_gateways(&cluster, &exited_names, VETO_TEXT) => {}
+        () = restart_third_gateway => {}
     }
-    start_blocked_gateways(&cluster, &names, VETO_TEXT).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
