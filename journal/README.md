@@ -82,6 +82,7 @@ One entry for each key decision, with its options, figures and failures.
 | [rfc-9591](rfc-9591.md) | Departures from RFC 9591 |
 | [roles-and-trust](roles-and-trust.md) | Three roles, and what passes through whom |
 | [scale-failures](scale-failures.md) | Failures that appear only at scale |
+| [scripts-after-the-control-plane](scripts-after-the-control-plane.md) | The fault scripts after the move into the log |
 | [second-checker](second-checker.md) | A second checker from the specification alone |
 | [self-check](self-check.md) | What the self-check reads |
 | [share-judge](share-judge.md) | The share judge |

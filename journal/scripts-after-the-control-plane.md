@@ -1,0 +1,58 @@
+# The fault scripts after the move into the log
+
+**Problem.** Models that had not written the code left 154 scripts, which run the programs as separate processes. They are not in this repository.
+15 show losses and wrong answers of 0.3.0, and 139 guard the fixes for 0.2.0. Moving [editions](editions-in-the-log.md), [time](time-in-the-log.md) and
+[revocations](token-lease.md) into the log changed procedures that some of them follow, and such a failure can hide a regression.
+
+**Method.** All scripts ran unchanged on two optimized builds, six at a time on a loaded machine. Where one stopped at a changed procedure,
+a temporary copy followed the new procedure, and an independent model compared the script's verdict with that of the test which replaces it.
+
+| build | of the 15 | of the 139 | changed procedure | intermittent, also on 0.3.0 | regressions |
+| --- | --- | --- | --- | --- | --- |
+| `4399e7c` | 15 pass | 117 pass | 22 | 0 | 0 |
+| `576c620` | 15 pass | 116 pass | 22 | 1 | 0 |
+
+Two scripts compile a malicious member, which was built once from `c4aa923`.
+
+## Scripts of changed procedures
+
+"Bug" is a script's own verdict, and "error" means that it did not reach one. Twenty ran again with the change in the fourth column, and all pass on `576c620`.
+
+| script | verdict | cause | second run | replacing test |
+| --- | --- | --- | --- | --- |
+| `clock_jump_retention` | bug | It expects clocks that are 60 days ahead to delete a request. | A period of 2 s | `retention_follows_the_replicated_period_and_keeps_refusals` |
+| `retry-refused-ignored-after-outage` | bug | It retries a cancellation. | A refusal for the deadline | `retry_replaces_a_refusal_after_an_outage` |
+| `revoke-fails-after-revoking` | error | It kills a gateway during the token lease. | A proxy withholds the response | `revocation_whose_response_was_lost_succeeds_only_for_a_token_that_existed` |
+| `rejections_not_counted` | error | It reads `/metrics` without a leader. | `metrics_listen` | `rejections_without_a_leader_are_counted` |
+| `redefined_group_served`, `group_list_ignores_binding` | error | They expect a gateway that cannot verify the committed edition to be ready. | No wait for readiness | `empty_gateway_whose_file_redefines_a_group_serves_only_the_committed_key` |
+| `stale_leader_stalls_requests` | error | The same | No wait for readiness | `leader_that_cannot_verify_the_edition_transfers_the_leadership` (new) |
+| `retention-drops-group-binding` | error | It runs beside 0.1.0. | Through 0.3.0, and with all nodes stopped; a period of 1 s | `retention_keeps_the_binding_of_a_request_of_command_version_1` |
+| `upgrade_refuses_running_extract` | error | The same | Through 0.3.0, and with all nodes stopped | `starts_after_an_upgrade_without_the_groups_of_other_signers` |
+| `announced-term-falls-back` | error | The same | Beside 0.3.0 | `term_grows_with_the_first_membership_that_has_keys_only_once_it_is_committed` |
+| `no_handover_with_old_coordinators`, `gateway_down_alert_silent_during_upgrade` | error | The same | Beside 0.3.0 | `refusal_of_a_release_before_0_3_names_its_key_and_the_upgrade_path`, since only nodes of 0.1.0 triggered these bugs |
+| `publish-fails-before-added-gateway-starts` | bug | It publishes before the added gateway runs. | It starts first | `single_gateway_adds_two_others_only_once_they_run` |
+| `rekey-beside-full-disk-stops-cluster` | error | The same | It starts first | `full_disk_blocks_a_removal_that_would_need_it_but_no_rekey` |
+| `rekeyed-lost-disk-diverges` | error | It re-keys in place. | It starts first, and its disk is refused | `lost_disk_is_refused_under_a_new_key` |
+| `emptied-gateway-forgets-editions` | error | The same | It starts first, on its own ports | `emptied_gateway_rejoins_after_both_of_its_first_peers_were_rekeyed` |
+| `replaced-key-request-never-reauthorized` | error | The same | It starts first, on its own ports | `pending_request_of_a_replaced_key_is_signed_through_its_successor` |
+| `follower_crash_during_rekey` | error | The same | None | `follower_that_hangs_during_a_rekey_restarts_without_a_declaration` (strengthened), `follower_restarts_at_each_stage_of_a_rekey` |
+| `mistaken-addresses-cannot-be-corrected` | error | It expects a mistaken edition to be published. | It accepts the refusal | `rekey_in_place_and_mistaken_addresses_are_refused_and_can_be_corrected` (strengthened) |
+| `new-address-needs-running-cluster`, `address_edition_needs_leader` | bug | They publish without a leader, and fail on 0.3.0 too. | `peer_addresses` | `peer_addresses_end_an_outage_in_which_no_edition_can_be_published` (strengthened) |
+| `leaving-voter-blocks-election` | error | Its packet filter now drops the edition's entries in place of the joint membership. | An attempt failed to aim the filter | `leader_is_elected_when_only_a_leaving_voter_has_the_joint_membership`, in the simulation only |
+
+## What the second runs and the comparison found
+
+- **An outage that 0.3.0 has too.** The copy of `redefined_group_served` also submitted a request. On `4399e7c` and on 0.3.0, the gateway with the wrong file had the highest serial,
+  got the leadership after 5 s, and signed nothing. `uncommitted_edition_of_a_higher_serial_loses_the_leadership_and_never_gets_it` covers the fix.
+- **Two checks had gone with a deleted test:** that retention deletes only expired requests under load, and that it keeps evidence. The retention test has both again.
+  With the period halved in the product, it reports a deletion at the age of 2.4 s of 4 s.
+- **Only a state machine's test covered the leader that cannot verify the edition.** The first version of the new test expected a reinstated group to stall at that leader. With the transfer disabled it still signed, since
+  an uncommitted edition refuses nothing. The test now waits for the transfer, and times out without it.
+- **`proxy_repeats_revocation` passes, but no longer tests its bug:** it kills a gateway 0.6 s into a call that now returns at once. `stock_tool_haproxy_repeats_no_call_that_ignores_its_key` covers that rule.
+
+## The intermittent script
+
+`old-cluster-gateway-leads-restored-cluster` failed in the second pass, and passed when it ran again alone. Eight further runs of each build failed once on 0.3.0, never on `4399e7c`, and twice on `576c620`.
+
+It resumes a paused gateway of the old cluster, and counts any 200 of `/readyz` as a join. In the logs of those three failures, the gateway names its old leader in the old term just after it resumes,
+probably from heartbeats that had waited in its socket. It exits 5 s later as declared lost. No failing run lost a request or served the revoked token, so nothing was changed.
