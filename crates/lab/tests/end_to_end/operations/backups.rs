@@ -11,6 +11,7 @@ use serde_json::json;
 use super::{
     dead_gateway::{load_config, wait_for_log_line},
     procedures::is_request_stored,
+    rollbacks::wait_for_checkpoints,
 };
 use crate::support::{TestCluster, accept_rollback, create_request};
 
@@ -279,7 +280,9 @@ async fn restored_cluster_signs_beside_the_running_leader_of_the_old_one() {
         cluster.restart_node(name).unwrap();
     }
     cluster.wait_until_ready().await.unwrap();
-    let (old_leader, old_term) = wait_for_leader_and_term(&connect(&cluster, &old_token)).await;
+    let old_client = connect(&cluster, &old_token);
+    wait_for_checkpoints(&cluster, &old_client).await;
+    let (old_leader, old_term) = wait_for_leader_and_term(&old_client).await;
     let names = Vec::from_iter(GATEWAYS.into_iter().filter(|name| *name != old_leader));
     for name in &names {
         cluster.kill_node(name).unwrap();
