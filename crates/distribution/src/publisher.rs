@@ -49,7 +49,7 @@ pub struct Publisher {
 struct State {
     publication: Option<Arc<Publication>>,
     /// Whether this gateway takes its editions from the log, and so ignores offers.
-    has_committed_edition: bool,
+    ignores_offers: bool,
     peers: BTreeMap<LinkId, Peer>,
     enrollments: HashMap<PublicKey, Signed<Enrollment>>,
 }
@@ -93,7 +93,7 @@ impl Publisher {
             runtime: Handle::current(),
             state: Mutex::new(State {
                 publication: publication.map(Arc::new),
-                has_committed_edition: false,
+                ignores_offers: false,
                 peers: BTreeMap::new(),
                 enrollments: HashMap::new(),
             }),
@@ -104,7 +104,7 @@ impl Publisher {
 
     /// Offers the committed `manifest` if it has `signatures`, which the caller has verified. Blocks.
     pub fn set_committed_edition(&self, manifest: &Arc<Manifest>, signatures: Option<Signatures>) {
-        self.lock_state().has_committed_edition = true;
+        self.ignore_offers();
         // The store holds them now. A file that remains only causes a warning at the next start.
         let _ = fs::remove_file(self.data_directory.join(SIGNATURES_FILE_NAME));
         if let Some(signatures) = signatures {
@@ -112,8 +112,13 @@ impl Publisher {
         }
     }
 
-    pub(crate) fn has_committed_edition(&self) -> bool {
-        self.lock_state().has_committed_edition
+    /// Call it once editions come from the log.
+    pub fn ignore_offers(&self) {
+        self.lock_state().ignores_offers = true;
+    }
+
+    pub(crate) fn ignores_offers(&self) -> bool {
+        self.lock_state().ignores_offers
     }
 
     /// Verifies, stores, loads and offers the [`SignedManifest`] in `json`, and returns its signature.

@@ -230,7 +230,9 @@ impl Subscriber {
         loop {
             let (link, offer) = self.wait_for_offer().await;
             // Boxed, so that thousands of idle signers do not each hold this future's state.
-            if let Err(error) = Box::pin(self.accept_offer(&link, &offer)).await {
+            if let Err(error) = Box::pin(self.accept_offer(&link, &offer)).await
+                && !matches!(&self.recipient, Recipient::Gateway(publisher) if publisher.ignores_offers())
+            {
                 let (gateway_key, error) = (PublicKey(link.get_peer_key()), format!("{error:#}"));
                 tracing::warn!(%gateway_key, error, "cannot install the offered manifest");
                 let mut state = self.lock_state();
@@ -272,7 +274,7 @@ impl Subscriber {
         let current = self.installer.get_manifest();
         let loaded_serial = current.get_document().serial;
         let (signer_key, held_signature) = match &self.recipient {
-            Recipient::Gateway(publisher) if publisher.has_committed_edition() => return Ok(()),
+            Recipient::Gateway(publisher) if publisher.ignores_offers() => return Ok(()),
             Recipient::Gateway(publisher) => {
                 (None, publisher.get_published_signature(header.serial))
             }

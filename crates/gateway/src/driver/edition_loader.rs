@@ -142,7 +142,8 @@ impl EditionLoader {
             return reload.finish(result);
         }
         if reload.update.delivered.is_some() {
-            return reload.finish(Err(anyhow::anyhow!("editions now come from the log")));
+            // A peer has loaded the first committed edition before this gateway.
+            return self.publisher.ignore_offers();
         }
         match self.read_candidate() {
             Ok(serial) => tracing::info!(serial, "manifest file reloaded"),
