@@ -104,6 +104,7 @@ One entry for each key decision, with its options, figures and failures.
 | [stall-diagnosis](stall-diagnosis.md) | Showing a stall |
 | [store-cpu](store-cpu.md) | The store's CPU time, and a filter of request ids |
 | [strict-signature-rule](strict-signature-rule.md) | One strict Ed25519 rule |
+| [test-races](test-races.md) | Finding races in tests with injected delays |
 | [test-strictness](test-strictness.md) | Do the tests fail without their fixes? |
 | [time-in-the-log](time-in-the-log.md) | Time is in the log |
 | [token-authority](token-authority.md) | Where a token's authority is decided |
