@@ -14,6 +14,6 @@ It does not replace a stored bundle for the same member or coordinator.
 
 **What remains.** A signer does not record the announcements of a restored leader whose term a silent earlier leader still outranks. When that link times out, it applies the outdated listing
 and returns such a bundle every 60 s until the next listing, since the leader does not answer a bundle that it has. This only wastes transfers.
-`known_issue_bundle_that_an_outranked_leader_has_announced_is_returned` shows it.
+It ended once each restore took a term above all that the witnesses report ([witnesses](witnesses.md)).
 
 **Tests.** `returns_a_bundle_of_an_earlier_leader_that_is_applied_after_the_listing` and `bundle_of_an_earlier_leader_replaces_none_of_the_present_one`.

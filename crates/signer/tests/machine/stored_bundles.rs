@@ -185,23 +185,6 @@ fn bundle_of_an_earlier_leader_replaces_none_of_the_present_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an announced bundle was returned")]
-fn known_issue_bundle_that_an_outranked_leader_has_announced_is_returned() {
-    let mut harness = start_signer();
-    harness.announce_leader(0, 5);
-    let evidence = announce_exclusion(&mut harness, 1);
-    // A restored leader with a lower term, while the link of the earlier one has not timed out.
-    harness.announce_leader(1, 2);
-    harness.send_from_gateway(1, GatewayToSigner::Evidence(evidence));
-    (harness.signer).handle_disconnect(harness.now, harness.peers.get_gateway(0));
-    harness.advance_time(Duration::from_secs(100));
-    assert!(
-        take_returned_bundles(&mut harness).is_empty(),
-        "known issue: an announced bundle was returned"
-    );
-}
-
-#[test]
 fn keeps_one_bundle_for_each_exclusion() {
     let mut harness = start_signer();
     let [_, newer] = [1, 1].map(|accused| announce_exclusion(&mut harness, accused));
