@@ -133,6 +133,7 @@ pub(super) async fn cancel_request(
     Path(id): Path<String>,
 ) -> Result<Response, Problem> {
     let mut stored = load_request(&state, &caller, &id).await?;
+    let sequence = stored.sequence;
     if stored.outcome.is_none() {
         let result = RequestResult::Refused {
             code: RefusalCode::Cancelled,
@@ -142,14 +143,16 @@ pub(super) async fn cancel_request(
             finished_at_unix_ms: get_unix_ms(),
             result,
         };
-        let command =
-            (state.reader).create_finish_command(stored.sequence, stored.header.id, outcome);
+        let command = (state.reader).create_finish_command(sequence, stored.header.id, outcome);
         proposer.propose_authorized(&caller.token, command).await?;
         // The first committed outcome wins, and this gateway may not have applied it.
         caller.received_at = Instant::now();
         stored = load_request(&state, &caller, &id).await?;
+        // Retention has deleted the request during the call, and its key was reused.
+        if stored.sequence != sequence {
+            return Err(create_not_found(&id));
+        }
     }
-    let sequence = stored.sequence;
     build_response(
         &state,
         &jobs,

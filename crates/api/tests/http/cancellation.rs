@@ -1,4 +1,8 @@
+use std::sync::Arc;
+
+use frostproof_store::Command;
 use serde_json::json;
+use tokio::sync::Barrier;
 
 use crate::cluster::*;
 
@@ -41,4 +45,24 @@ async fn cancellation_refuses_a_pending_request_for_good_and_leaves_a_signed_one
     cluster.sign_request(&id);
     let signed = follower.client.post(&path, "").await.expect_status(200);
     assert_eq!(leader.client.get_request(&signed).await.json, signed);
+}
+
+#[tokio::test]
+async fn delayed_cancellation_neither_refuses_nor_returns_a_later_request_with_the_same_id() {
+    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let (path, id) = submit_request(&leader.client, "key").await;
+    let barrier = Arc::new(Barrier::new(2));
+    *follower.replica.proposal_barrier.lock().unwrap() = Some(barrier.clone());
+    let reuse_key = async {
+        barrier.wait().await;
+        cluster.sign_request(&id);
+        cluster.commit_command(Command::PruneBySequence {
+            end_sequence: u64::MAX,
+        });
+        submit_request(&leader.client, "key").await;
+        barrier.wait().await;
+    };
+    let (reply, ()) = tokio::join!(follower.client.post(&path, ""), reuse_key);
+    reply.expect_problem(404, "request_not_found");
+    assert!(cluster.reader.is_pending(&id.parse().unwrap()));
 }

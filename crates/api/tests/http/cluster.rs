@@ -70,6 +70,8 @@ pub struct ModelReplica {
     pub intervening_command: Mutex<Option<Command>>,
     /// Is committed just before the next proposal.
     pub overtaking_command: Mutex<Option<Command>>,
+    /// The next proposal waits for it twice, so that a test can act in between.
+    pub proposal_barrier: Mutex<Option<Arc<tokio::sync::Barrier>>>,
     /// Commits each request first as the equal request of another call.
     pub is_racing: AtomicBool,
     /// Stores requests as release 0.1.0 did.
@@ -123,6 +125,11 @@ impl CommandLog for ModelReplica {
     fn propose(&self, commands: Vec<Bytes>) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
         Box::pin(async move {
             self.reach_leader().await?;
+            let barrier = self.proposal_barrier.lock().unwrap().take();
+            if let Some(barrier) = barrier {
+                barrier.wait().await;
+                barrier.wait().await;
+            }
             if let Some(command) = self.overtaking_command.lock().unwrap().take() {
                 self.log.lock().unwrap().commit_command(command);
             }
@@ -409,6 +416,7 @@ impl Cluster {
             is_duplicating: false.into(),
             intervening_command: Mutex::default(),
             overtaking_command: Mutex::default(),
+            proposal_barrier: Mutex::default(),
             is_racing: false.into(),
             omits_origin: false.into(),
             voter_count: 1.into(),
