@@ -660,3 +660,37 @@ In all 208 runs, only committed cases had been acknowledged. All three cheaters 
 | Can the API's job queue strand a job? | No. A worker finds the queue empty and gives up its slot under one lock. |
 | Can a slow leader stay by claiming load? | For at most 5 s of continuous slowness. In the run, the leaders with delay, a slow disk and packet loss were each replaced within about 1 s. |
 | Did a test become weaker? | No. Both tests of large copies now fail without `has_byte_backlog`, and both new tests of the circuit fail without its exception. |
+
+## Rehearsals with editions in the log
+
+A further model, which had written none of the system, ported the script's gateway procedures. A publication now needs its added gateway running, and a `data_dir` refuses a second key.
+So each added gateway starts a second before its publication, with an empty `data_dir`. The re-keyed one runs beside its predecessor on other ports. Once that has stopped, it restarts on the HTTP port that the clients know.
+Each change must reach exactly its edition's voters within 15 s of the publication; before, only a removal was checked. The other steps, their times, the limits, the workload and the seed are unchanged.
+
+Both runs were rehearsals of a `release` build on 12 CPUs of a 32-core machine, beside builds and tests. The time limits assume an idle machine. There was no other run.
+**Neither broke a safety promise, and no node panicked. The second failed the check, since 383 requests missed the time limit.**
+
+| measure | 4399e7c | ee89d75 |
+| --- | --- | --- |
+| load average during the schedule | 24 to 129 | 89 to 201 |
+| P1: signatures; invalid | 140,969; 0 | 140,717; 0 |
+| P2: requests acknowledged to the load generator; lost | 127,102; 0 | 127,103; 0 |
+| P2: requests stored and finished, equal on five gateways | 142,321 | 141,955 |
+| P2, P9: timed requests; late | 120,530; 0 | 120,530; **383** |
+| P3, P4: pairs of a cheater and a group; excluded; honest members accused | 61; 61; 0 | 58; 58; 0 |
+| P5: envelopes; reused nonces | 1,581,685; 0 | 1,778,633; 0 |
+| P6: bans | the equivocator | the equivocator |
+| P7: replies to the load generator; calls of the recording client; wrong answers | 176,692; 103,111; 0 | 178,169; 105,925; 0 |
+| P8: signed messages, counted per member; unauthorized | 1,320,403; 0 | 1,348,297; 0 |
+| P10: honest envelopes; without an audit record | 1,450,423; 0 | 1,640,896; 0 |
+| seconds to publish the re-key; the removal; the addition beside a dead gateway | 2.9; 0.4; 2.9 | 6.4; 1.1; 10.2 |
+| longest wait in seconds, when all nodes lost power for an outage of 10 s | 11.2 | 13.7 |
+| restore: requests; bundles; seconds until five gateways were ready | 67,856; 62 of 62; 8.6 | 67,732; 59 of 59; 7.6 |
+| falsifications detected | 37 of 37 | 37 of 37 |
+
+The late requests were sent between 150 and 186 s, around the loss of the leader's zone and the leader with a delay. They took up to 6.0 s, against a limit of 3 s.
+The load average then had its peak of 175 to 201, and in the first run no request of that interval took over 1 s. So CPU starvation is the likely cause, but it was not traced, and the programs differ too.
+
+In the second run, `wipe-leader` emptied two gateways: one machine ran the step late, and its gateway had been elected meanwhile. Both copied the log within 12 s.
+
+A rehearsal keeps unsynced writes, so these runs say nothing about fsync. The schedule has no rollback of a majority, stolen key, retention, clock jump or node of 0.3.0.
