@@ -667,7 +667,7 @@ A further model, which had written none of the system, ported the script's gatew
 So each added gateway starts a second before its publication, with an empty `data_dir`. The re-keyed one runs beside its predecessor on other ports. Once that has stopped, it restarts on the HTTP port that the clients know.
 Each change must reach exactly its edition's voters within 15 s of the publication; before, only a removal was checked. The other steps, their times, the limits, the workload and the seed are unchanged.
 
-Both runs were rehearsals of a `release` build on 12 CPUs of a 32-core machine, beside builds and tests. The time limits assume an idle machine. There was no other run.
+Both runs were rehearsals of a `release` build on 12 CPUs of a 32-core machine, beside builds and tests. The time limits assume an idle machine.
 **Neither broke a safety promise, and no node panicked. The second failed the check, since 383 requests missed the time limit.**
 
 | measure | 4399e7c | ee89d75 |
@@ -690,6 +690,8 @@ Both runs were rehearsals of a `release` build on 12 CPUs of a 32-core machine, 
 
 The late requests were sent between 150 and 186 s, around the loss of the leader's zone and the leader with a delay. They took up to 6.0 s, against a limit of 3 s.
 The load average then had its peak of 175 to 201, and in the first run no request of that interval took over 1 s. So CPU starvation is the likely cause, but it was not traced, and the programs differ too.
+
+A third rehearsal, of 69c59ee, had its 12 CPUs to itself, beside a CI run on the other 20. It passed the whole check, with the time limit: 127,102 acknowledged requests, and no violation in 103,129 recorded calls. There was no other run.
 
 In the second run, `wipe-leader` emptied two gateways: one machine ran the step late, and its gateway had been elected meanwhile. Both copied the log within 12 s.
 

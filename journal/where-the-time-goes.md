@@ -111,7 +111,8 @@ In the order in which to try them. None has been tried yet.
 1. **Releases.** The median one takes 6 to 10 times its limit, mostly from its attempts' start onwards. Without the requests that overlap one, the p99 is 162 to 190 in place of 227 to 410. Make a batch cheaper in every role, and serve single requests ahead of it.
 2. **The signers' CPU time.** They use 76% of the nodes' CPU time, at 1.7 attempts per signature. On one machine that also delays the gateways and coordinators: with 0.2.0, [separate machines](zone-loss-on-separate-machines.md) had a p99 of 125 to 127. Cheaper shares and fewer attempts both reduce it.
 3. **The way into and out of the registry.** The first and last phases take 6 and 8 at the median, against 3 together. Measure first how much of that is the wait for a CPU, and how much the shared disk.
-4. **The slowest exclusion.** Trace one of 3.9 s.
+4. **The slowest exclusion.** One wave of 69c59ee with 6% cheaters, on another machine, had 177 exclusions. All four above 400 ms (0.7 to 2.3 s) had a paused *selected* member, and ended within 90 ms of its return.
+   The 27 beside only paused bystanders took 170 to 393 ms. Two of the four members had been paused for over 1.5 s when they were selected, so selection could avoid those. The exclusions of 3.9 s were not traced themselves.
 
 ## Regions and bulk on 0.3.0
 
