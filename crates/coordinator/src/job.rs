@@ -56,6 +56,11 @@ impl Job {
         }
     }
 
+    /// Returns one result per job, in order. The jobs may be of any kinds and groups.
+    pub fn run_batch(jobs: Vec<Self>) -> Vec<JobResult> {
+        jobs.into_iter().map(Self::run).collect()
+    }
+
     pub fn run(self) -> JobResult {
         let outcome = match self.work {
             Work::Prepare(input, signer) => {

@@ -22,7 +22,7 @@ pub use error::{Error, Result};
 pub use key_share::KeyShare;
 pub use nonce::{Nonce, NonceGenerator};
 pub use round::{MAX_PARTICIPANT_COUNT, Round, WrappedShare};
-pub use signature::{MessageSigner, SignatureVerifier};
+pub use signature::{MessageSigner, SignatureVerifier, SignedMessage, verify_signatures};
 
 /// Returns the name of the backend for public data: `avx512-ifma` or `portable`.
 pub fn get_backend_name() -> &'static str {

@@ -34,6 +34,11 @@ impl Verification {
         }
     }
 
+    /// Returns one verdict per verification, in order. They may be of any kinds and groups.
+    pub fn run_batch(verifications: Vec<Self>) -> Vec<Verdict> {
+        verifications.into_iter().map(Self::run).collect()
+    }
+
     pub fn run(self) -> Verdict {
         Verdict(match self.0 {
             Check::Signature(check) => CheckResult::Signature(check.run()),

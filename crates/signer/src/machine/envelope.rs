@@ -16,9 +16,19 @@ impl WrappedShare for SignedEnvelope {
     }
 }
 
+/// Returns one result per round, in order. The rounds may be of any groups and links.
+pub(super) fn create_envelopes(
+    keyring: &Keyring,
+    rounds: Vec<(&VerifiedRound, Nonce)>,
+) -> Vec<Result<Signed<ShareEnvelope>, Error>> {
+    (rounds.into_iter())
+        .map(|(round, nonce)| create_envelope(keyring, round, nonce))
+        .collect()
+}
+
 /// The self-check runs last, on the bytes that the operator key signed, because those are what a
 /// judge sees. A corrupt package hash needs no check: no package matches it, so it proves nothing.
-pub(super) fn create_envelope(
+fn create_envelope(
     keyring: &Keyring,
     round: &VerifiedRound,
     nonce: Nonce,
@@ -57,7 +67,7 @@ mod tests {
     use crate::{
         fixture::{Peers, create_statement},
         keyring::Membership,
-        machine::{owner_queue::Owner, verification::verify_requests},
+        machine::{owner_queue::Owner, verification::verify_messages},
     };
 
     /// The fields of `frostproof_frost::Round` are covered in its own crate.
@@ -85,7 +95,8 @@ mod tests {
                 coordinator: peers.get_coordinator(0),
                 group: request.descriptor_hash,
             };
-            let verification = verify_requests(&keyring, owner, vec![request.clone()]);
+            let verification =
+                verify_messages(&keyring, vec![(owner, vec![request.clone()])]).remove(0);
             let mut round = verification.batch.unwrap().rounds.remove(0);
             let sent_package = round.package.clone();
             let membership = keyring.memberships.get_mut(&request.descriptor_hash);

@@ -10,7 +10,7 @@ use super::{
     Output, Signer, Time,
     link::get_size_bytes,
     owner_queue::{Owner, OwnerQueue},
-    verification::{RoundBatch, Verification, verify_requests},
+    verification::{RoundBatch, Verification, verify_messages},
 };
 use crate::Keyring;
 
@@ -214,7 +214,12 @@ impl Signer {
                 self.request_queue.job_coordinator = Some(owner.coordinator);
                 let (keyring, copies) = (self.keyring.clone(), requests.clone());
                 let job = VerificationJob::new(
-                    move || (verify_requests(&keyring, owner, copies), keyring),
+                    move || {
+                        (
+                            verify_messages(&keyring, vec![(owner, copies)]).remove(0),
+                            keyring,
+                        )
+                    },
                     move |signer, (verification, keyring)| {
                         signer.finish_statement_job(&keyring, owner, requests, verification)
                     },
@@ -224,7 +229,7 @@ impl Signer {
         }
         let keyring = &*self.keyring;
         for verification in self.map_in_parallel(slice, |(owner, requests)| {
-            verify_requests(keyring, owner, requests)
+            verify_messages(keyring, vec![(owner, requests)]).remove(0)
         }) {
             self.apply_verification(verification);
         }

@@ -12,7 +12,7 @@ use frostproof_protocol::{
 
 use super::{
     Signer, Time,
-    envelope::create_envelope,
+    envelope::create_envelopes,
     verification::{AuthorizedStatement, RoundBatch, VerifiedRound},
 };
 use crate::{Cause, Outgoing, SignedRound};
@@ -99,7 +99,8 @@ impl Signer {
             .collect();
         let keyring = &*self.keyring;
         let results = self.map_in_parallel(rounds, |(nonce, approved)| {
-            let result = nonce.map(|nonce| create_envelope(keyring, &approved.round, nonce));
+            let result = nonce
+                .map(|nonce| create_envelopes(keyring, vec![(&approved.round, nonce)]).remove(0));
             (approved, result)
         });
         for (approved, result) in results {

@@ -67,12 +67,18 @@ pub(super) struct Verification {
     pub rejections: Vec<(SignRequest, DeclineReason)>,
 }
 
-/// `requests` are those of one message, so they differ only in their packages.
-pub(super) fn verify_requests(
+/// Returns one verification per message, in order. The messages may be of any groups and links.
+pub(super) fn verify_messages(
     keyring: &Keyring,
-    owner: Owner,
-    requests: Vec<SignRequest>,
-) -> Verification {
+    messages: Vec<(Owner, Vec<SignRequest>)>,
+) -> Vec<Verification> {
+    (messages.into_iter())
+        .map(|(owner, requests)| verify_requests(keyring, owner, requests))
+        .collect()
+}
+
+/// `requests` are those of one message, so they differ only in their packages.
+fn verify_requests(keyring: &Keyring, owner: Owner, requests: Vec<SignRequest>) -> Verification {
     let mut verification = Verification {
         coordinator: owner.coordinator,
         batch: None,
