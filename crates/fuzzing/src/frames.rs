@@ -62,6 +62,7 @@ fn assert_signs_valid_package(message: CoordinatorToSigner, envelope: ShareEnvel
     let requests = match message {
         CoordinatorToSigner::Sign(request) => vec![*request],
         CoordinatorToSigner::SignBatch(batch) => batch.into_requests(),
+        CoordinatorToSigner::SignRounds(batch) => batch.into_rounds(),
         _ => panic!("a share without a request"),
     };
     let expected = PEERS.build_header(&VALID_REQUEST);

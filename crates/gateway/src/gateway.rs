@@ -251,7 +251,13 @@ impl Gateway {
                 self.dispatcher
                     .handle_heartbeat(context, index, ready_signer_count, credit);
             }
+            CoordinatorToGateway::Pong { .. } => {}
             _ if self.term.is_none() => {}
+            CoordinatorToGateway::SignedBatch(results) => {
+                for result in results {
+                    self.handle_coordinator_message(now, sender, result.into());
+                }
+            }
             CoordinatorToGateway::Signed {
                 request_id,
                 signature,

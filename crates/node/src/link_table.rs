@@ -1,6 +1,6 @@
 //! At most one live link for each peer, so that a state machine can name peers instead of links.
 
-use std::collections::HashMap;
+use std::{cell::OnceCell, collections::HashMap};
 
 use bytes::Bytes;
 use frostproof_protocol::{
@@ -22,12 +22,17 @@ pub enum PeerEvent {
 pub struct EncodedMessage<M> {
     message: M,
     frame: Bytes,
+    version_3_messages: OnceCell<Option<Vec<Self>>>,
 }
 
 impl<M: WireMessage> EncodedMessage<M> {
     pub fn new(message: M) -> Self {
         let frame = encode_message(&message);
-        Self { message, frame }
+        Self {
+            message,
+            frame,
+            version_3_messages: OnceCell::new(),
+        }
     }
 
     pub fn get_message(&self) -> &M {
@@ -35,8 +40,13 @@ impl<M: WireMessage> EncodedMessage<M> {
     }
 
     fn send_on_link(&self, link: &Link) -> Result<(), SendError> {
-        if link.get_version() < LinkVersion::V4 && self.message.requires_version_4() {
-            return Ok(());
+        if link.get_version() < LinkVersion::V4
+            && let Some(messages) = self.version_3_messages.get_or_init(|| {
+                let messages = self.message.convert_to_version_3()?;
+                Some(messages.into_iter().map(Self::new).collect())
+            })
+        {
+            return (messages.iter()).try_for_each(|message| message.send_on_link(link));
         }
         match self.message.get_payload_owner() {
             Some(owner) => link.send_bulk(owner.0, self.frame.clone()),

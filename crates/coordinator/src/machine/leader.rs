@@ -27,8 +27,23 @@ impl Coordinator {
                     self.omissions.handle_new_leader();
                 }
             }
+            GatewayToCoordinator::Ping { sent_at_us } => {
+                if self.is_gateway(&key) {
+                    let signing_time = self.signers.get_typical_round_trip();
+                    let pong = CoordinatorToGateway::Pong {
+                        sent_at_us,
+                        signing_time_us: signing_time.as_micros().try_into().unwrap_or(u32::MAX),
+                    };
+                    self.outputs.push_back(Output::Gateway(key, pong));
+                }
+            }
             _ if self.gateways.get_leader() != Some(key) => {}
             GatewayToCoordinator::Dispatch(dispatch) => self.handle_dispatch(now, *dispatch),
+            GatewayToCoordinator::DispatchBatch(batch) => {
+                for dispatch in batch.into_dispatches() {
+                    self.handle_dispatch(now, dispatch);
+                }
+            }
             GatewayToCoordinator::Cancel { request_id } => {
                 if let Some(serial) = self.requests.find_serial(&request_id) {
                     self.requests.cancel(serial, &self.attempts);

@@ -64,6 +64,12 @@ impl Coordinator {
                     .is_none()
                     .then_some(0)
             }
+            SignerToCoordinator::Replies(replies) => {
+                for reply in replies {
+                    self.handle_signer_message(now, signer_index, reply.into());
+                }
+                None
+            }
             SignerToCoordinator::DeclineStatus(status) => self
                 .relay_decline_status(signer_index, status)
                 .is_none()

@@ -39,6 +39,7 @@ pub const MAX_MEASURED_TIMEOUT: Duration = Duration::from_secs(1);
 pub const MAX_REQUESTED_POOL_SIZE: usize = MAX_POOL_SIZE / 2;
 /// Distance alone rarely makes a round trip longer.
 const WIDE_AREA_ROUND_TRIP: Duration = Duration::from_millis(200);
+const ROUND_TRIP_SAMPLE_SIZE: usize = 128;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Timer {
@@ -130,6 +131,20 @@ impl Signers {
 
     pub fn get_queueing_delay(&self) -> Duration {
         self.queueing_delay.get_delay()
+    }
+
+    /// Returns the round trip within which two thirds of a sample of the signers answer, which is
+    /// what a 10-of-15 group needs. Returns zero before the first pong.
+    pub fn get_typical_round_trip(&self) -> Duration {
+        let sample = (self.signers.iter()).step_by(self.signers.len() / ROUND_TRIP_SAMPLE_SIZE + 1);
+        let mut round_trips = Vec::from_iter(
+            sample
+                .filter_map(|signer| Some(signer.get_ready_link()?.latency.get_round_trip()))
+                .filter(|round_trip| !round_trip.is_zero()),
+        );
+        round_trips.sort_unstable();
+        let index = (2 * round_trips.len()).div_ceil(3).saturating_sub(1);
+        round_trips.get(index).copied().unwrap_or_default()
     }
 
     /// Returns the least time that a timeout adds to a member's latency.

@@ -87,6 +87,7 @@ impl ScriptedSigner {
     ) -> Option<SignerToCoordinator> {
         self.package_count += usize::from(package.is_some());
         match (message, self.behavior) {
+            (CoordinatorToSigner::SignRounds(_), _) => unreachable!("the driver merges rounds"),
             (&CoordinatorToSigner::Ping { token }, Behavior::Silent) => {
                 self.ignored_ping_tokens.push(token);
                 None

@@ -8,10 +8,11 @@ use super::{
 };
 use crate::{Evidence, Hash};
 
-pub trait WireMessage: BorshSerialize {
-    /// Returns whether a link of version 3 drops the message, which release 0.3.0 cannot decode.
-    fn requires_version_4(&self) -> bool {
-        false
+pub trait WireMessage: BorshSerialize + Sized {
+    /// If release 0.3.0 cannot decode the message, returns the messages that replace it on a link
+    /// of version 3. There may be none.
+    fn convert_to_version_3(&self) -> Option<Vec<Self>> {
+        None
     }
 
     /// Returns the descriptor hash of the group whose payload the message carries. Later messages
@@ -22,31 +23,61 @@ pub trait WireMessage: BorshSerialize {
 }
 
 impl WireMessage for CoordinatorToSigner {
+    fn convert_to_version_3(&self) -> Option<Vec<Self>> {
+        match self {
+            Self::SignRounds(batch) => Some(batch.split_by_request()),
+            _ => None,
+        }
+    }
+
     fn get_payload_owner(&self) -> Option<Hash> {
         match self {
             Self::Sign(request) => Some(request.descriptor_hash),
             Self::SignBatch(batch) => Some(batch.first.descriptor_hash),
+            Self::SignRounds(batch) => batch.get_descriptor_hash(),
             _ => None,
         }
     }
 }
 
-impl WireMessage for SignerToCoordinator {}
+impl WireMessage for SignerToCoordinator {
+    fn convert_to_version_3(&self) -> Option<Vec<Self>> {
+        match self {
+            Self::Replies(replies) => Some(replies.iter().cloned().map(Self::from).collect()),
+            _ => None,
+        }
+    }
+}
 
 impl WireMessage for GatewayToCoordinator {
-    fn requires_version_4(&self) -> bool {
-        matches!(self, Self::OmitMembers { .. })
+    fn convert_to_version_3(&self) -> Option<Vec<Self>> {
+        match self {
+            Self::OmitMembers { .. } | Self::Ping { .. } => Some(Vec::new()),
+            Self::DispatchBatch(batch) => {
+                let dispatches = batch.clone().into_dispatches().map(Box::new);
+                Some(dispatches.map(Self::Dispatch).collect())
+            }
+            _ => None,
+        }
     }
 
     fn get_payload_owner(&self) -> Option<Hash> {
         match self {
             Self::Dispatch(dispatch) => Some(dispatch.descriptor_hash),
+            Self::DispatchBatch(batch) => Some(batch.descriptor_hash),
             _ => None,
         }
     }
 }
 
 impl WireMessage for CoordinatorToGateway {
+    fn convert_to_version_3(&self) -> Option<Vec<Self>> {
+        match self {
+            Self::SignedBatch(results) => Some(results.iter().cloned().map(Self::from).collect()),
+            _ => None,
+        }
+    }
+
     fn get_payload_owner(&self) -> Option<Hash> {
         match self {
             Self::Transcript(transcript) => Some(transcript.package.descriptor_hash),

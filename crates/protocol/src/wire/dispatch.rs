@@ -1,10 +1,10 @@
-//! Between a gateway and a coordinator. Only the gateway leader sends; a coordinator answers on
+//! Between a gateway and a coordinator. Only the gateway leader sends more than pings; a coordinator answers on
 //! the link with the highest announced term.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{DeclineQuery, DeclineReason, DeclineStatus};
+use super::{DeclineQuery, DeclineReason, DeclineStatus, TrafficClass};
 use crate::{
     Hash, Identifier, MemberIndex, PolicyDecline, Priority, PublicKey, RequestId,
     RequesterSignature, Signature, Signed, Statement, Transcript,
@@ -69,6 +69,62 @@ pub enum GatewayToCoordinator {
         descriptor_hash: Hash,
         member_mask: u64,
     },
+    /// Equivalent to one `Dispatch` for each request.
+    DispatchBatch(DispatchBatch),
+    /// From any gateway. The coordinator answers at once, with [`CoordinatorToGateway::Pong`].
+    Ping {
+        sent_at_us: u64,
+    },
+}
+
+/// Requests of one group and one class.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DispatchBatch {
+    pub descriptor_hash: Hash,
+    pub class: TrafficClass,
+    /// Whether several attempts of one request may start together.
+    pub allows_extra_sets: bool,
+    pub requests: Vec<DispatchedRequest>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DispatchedRequest {
+    pub request_id: RequestId,
+    pub statement: Statement,
+    pub authorization: RequesterSignature,
+}
+
+impl DispatchBatch {
+    /// In a `Dispatch`, `Backfill` also stands for any request that may have no extra sets.
+    pub fn into_dispatches(self) -> impl Iterator<Item = Dispatch> {
+        let priority = if self.allows_extra_sets && self.class != TrafficClass::Backfill {
+            Priority::Normal
+        } else {
+            Priority::Backfill
+        };
+        self.requests.into_iter().map(move |request| Dispatch {
+            request_id: request.request_id,
+            descriptor_hash: self.descriptor_hash,
+            statement: request.statement,
+            authorization: request.authorization,
+            priority,
+        })
+    }
+}
+
+impl From<Dispatch> for DispatchBatch {
+    fn from(dispatch: Dispatch) -> Self {
+        Self {
+            descriptor_hash: dispatch.descriptor_hash,
+            class: dispatch.priority.into(),
+            allows_extra_sets: dispatch.priority == Priority::Normal,
+            requests: vec![DispatchedRequest {
+                request_id: dispatch.request_id,
+                statement: dispatch.statement,
+                authorization: dispatch.authorization,
+            }],
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -130,6 +186,33 @@ pub enum CoordinatorToGateway {
         operator_key: PublicKey,
         status: Box<Signed<DeclineStatus>>,
     },
+    /// Equivalent to one `Signed` for each element.
+    SignedBatch(Vec<SignedRequest>),
+    Pong {
+        sent_at_us: u64,
+        /// The time from a dispatch to its result in a typical group, without queueing. Zero if unknown.
+        signing_time_us: u32,
+    },
+}
+
+/// The fields of [`CoordinatorToGateway::Signed`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedRequest {
+    pub request_id: RequestId,
+    pub signature: Signature,
+    pub attempt_count: u32,
+    pub attempts: Vec<AttemptSummary>,
+}
+
+impl From<SignedRequest> for CoordinatorToGateway {
+    fn from(result: SignedRequest) -> Self {
+        Self::Signed {
+            request_id: result.request_id,
+            signature: result.signature,
+            attempt_count: result.attempt_count,
+            attempts: result.attempts,
+        }
+    }
 }
 
 /// How much a leader may have dispatched to a coordinator, and neither had answered nor cancelled.

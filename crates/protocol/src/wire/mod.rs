@@ -5,6 +5,7 @@ mod dispatch;
 mod observation;
 mod sign_batch;
 mod signing;
+mod traffic_class;
 mod witness;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,6 +16,7 @@ pub use dispatch::*;
 pub use observation::*;
 pub use sign_batch::*;
 pub use signing::*;
+pub use traffic_class::TrafficClass;
 pub use witness::*;
 
 use crate::{DecodeError, PayloadLimit};

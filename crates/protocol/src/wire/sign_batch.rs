@@ -1,13 +1,78 @@
-//! Several packages of one request in one message.
+//! Several packages in one message.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{CoordinatorToSigner, SignRequest, WireCommitment};
-use crate::{MemberIndex, RoundId, ScalarBytes, Signature};
+use super::{CoordinatorToSigner, SignRequest, TrafficClass, WireCommitment};
+use crate::{Hash, MemberIndex, RoundId, ScalarBytes, Signature};
 
 /// A receiver ignores further packages of a [`SignBatch`].
 pub const MAX_BATCH_PACKAGE_COUNT: usize = 3;
 
+/// A receiver ignores further rounds of a [`RoundBatch`].
+pub const MAX_BATCH_ROUND_COUNT: usize = 256;
+
+/// Rounds of one group and one class.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RoundBatch {
+    pub class: TrafficClass,
+    requests: Vec<SignBatch>,
+}
+
+impl RoundBatch {
+    /// Consecutive `rounds` of one request share one copy of its statement.
+    pub fn new(class: TrafficClass, rounds: impl IntoIterator<Item = SignRequest>) -> Self {
+        let rounds = rounds.into_iter();
+        let mut requests: Vec<SignBatch> = Vec::with_capacity(rounds.size_hint().0);
+        for round in rounds {
+            match requests.last_mut() {
+                Some(batch) if batch.can_append(&round) => {
+                    batch.further_packages.push(FurtherPackage {
+                        round_id: round.round_id,
+                        commitments: round.commitments,
+                        challenge: round.challenge,
+                        header_signature: round.header_signature,
+                    });
+                }
+                _ => requests.push(SignBatch {
+                    first: round,
+                    further_packages: Vec::new(),
+                }),
+            }
+        }
+        Self { class, requests }
+    }
+
+    /// Returns `None` if the batch is empty.
+    pub fn get_descriptor_hash(&self) -> Option<Hash> {
+        Some(self.requests.first()?.first.descriptor_hash)
+    }
+
+    /// Returns at most [`MAX_BATCH_ROUND_COUNT`] rounds, and only those of the first one's group.
+    pub fn into_rounds(self) -> Vec<SignRequest> {
+        let descriptor_hash = self.get_descriptor_hash();
+        let mut rounds = Vec::with_capacity(self.requests.len().min(MAX_BATCH_ROUND_COUNT));
+        for batch in self.requests.into_iter().take(MAX_BATCH_ROUND_COUNT) {
+            if Some(batch.first.descriptor_hash) == descriptor_hash {
+                batch.append_requests(&mut rounds);
+            }
+        }
+        rounds.truncate(MAX_BATCH_ROUND_COUNT);
+        rounds
+    }
+
+    /// Returns one `Sign` or `SignBatch` for each request.
+    pub fn split_by_request(&self) -> Vec<CoordinatorToSigner> {
+        Vec::from_iter(self.requests.iter().map(|batch| {
+            if batch.further_packages.is_empty() {
+                CoordinatorToSigner::Sign(Box::new(batch.first.clone()))
+            } else {
+                CoordinatorToSigner::SignBatch(Box::new(batch.clone()))
+            }
+        }))
+    }
+}
+
+/// Several packages of one request.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignBatch {
     pub(super) first: SignRequest,
@@ -67,23 +132,34 @@ impl SignBatch {
         })
     }
 
+    fn can_append(&self, round: &SignRequest) -> bool {
+        let first = &self.first;
+        1 + self.further_packages.len() < MAX_BATCH_PACKAGE_COUNT
+            && round.request_id == first.request_id
+            && round.descriptor_hash == first.descriptor_hash
+            && round.authorization == first.authorization
+            && round.statement == first.statement
+    }
+
     /// Returns at least one request. All have the same group, statement and authorization.
     pub fn into_requests(self) -> Vec<SignRequest> {
-        let mut requests = vec![self.first];
-        for package in self
-            .further_packages
-            .into_iter()
-            .take(MAX_BATCH_PACKAGE_COUNT - 1)
-        {
+        let mut requests = Vec::new();
+        self.append_requests(&mut requests);
+        requests
+    }
+
+    fn append_requests(self, requests: &mut Vec<SignRequest>) {
+        let first_index = requests.len();
+        requests.push(self.first);
+        for package in (self.further_packages.into_iter()).take(MAX_BATCH_PACKAGE_COUNT - 1) {
             requests.push(SignRequest {
                 round_id: package.round_id,
                 commitments: package.commitments,
                 challenge: package.challenge,
                 header_signature: package.header_signature,
-                statement: requests[0].statement.clone(),
-                ..requests[0]
+                statement: requests[first_index].statement.clone(),
+                ..requests[first_index]
             });
         }
-        requests
     }
 }

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{DeclineQuery, DeclineStatus, SignBatch};
+use super::{DeclineQuery, DeclineStatus, RoundBatch, SignBatch};
 use crate::{
     Hash, MemberIndex, PolicyDecline, RequestId, RequesterSignature, RoundId, ScalarBytes,
     ShareEnvelope, Signature, Signed, Statement,
@@ -13,6 +13,9 @@ pub type WireCommitment = [[u8; 32]; 2];
 
 /// The most unused nonces that a signer holds for one link.
 pub const MAX_POOL_SIZE: usize = 1024;
+
+/// The most replies in one [`SignerToCoordinator::Replies`].
+pub const MAX_BATCH_REPLY_COUNT: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum CoordinatorToSigner {
@@ -31,6 +34,8 @@ pub enum CoordinatorToSigner {
         query: Box<DeclineQuery>,
         nonce: Hash,
     },
+    /// Equivalent to one `Sign` for each round, but for the class: that of `Sign` is `Single`.
+    SignRounds(RoundBatch),
 }
 
 /// The inputs from which a signer rebuilds the commitment package and the round header.
@@ -72,6 +77,26 @@ pub enum SignerToCoordinator {
     },
     /// At most one for each `QueryDecline`.
     DeclineStatus(Box<Signed<DeclineStatus>>),
+    /// Equivalent to one `Reply` for each element. At most [`MAX_BATCH_REPLY_COUNT`].
+    Replies(Vec<RoundReply>),
+}
+
+/// The fields of [`SignerToCoordinator::Reply`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RoundReply {
+    pub round_counter: u64,
+    pub outcome: RoundOutcome,
+    pub replacement: Option<WireCommitment>,
+}
+
+impl From<RoundReply> for SignerToCoordinator {
+    fn from(reply: RoundReply) -> Self {
+        Self::Reply {
+            round_counter: reply.round_counter,
+            outcome: reply.outcome,
+            replacement: reply.replacement,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -150,6 +150,11 @@ impl Signer {
             CoordinatorToSigner::SignBatch(batch) => {
                 self.admit_requests(peer, batch.into_requests())
             }
+            CoordinatorToSigner::SignRounds(batch) => {
+                for message in batch.split_by_request() {
+                    self.handle_coordinator_message(peer, message);
+                }
+            }
             CoordinatorToSigner::QueryDecline { query, nonce } => {
                 if link.query_bucket.try_take(self.now.monotonic, 1.0) {
                     let status = Box::new(self.keyring.sign_object(DeclineStatus {

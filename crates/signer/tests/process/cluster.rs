@@ -281,6 +281,7 @@ impl Cluster {
                 return Some(outcome);
             }
             SignerToCoordinator::Pong { .. } | SignerToCoordinator::DeclineStatus(_) => {}
+            SignerToCoordinator::Replies(_) => unreachable!("the signer sends single replies"),
         }
         None
     }
