@@ -9,12 +9,10 @@ use itertools::Itertools;
 
 use crate::{
     BanRecord, CaseAnswers, CaseKey, CaseRecord, Command, ExclusionRecord, GroupBinding, MemberKey,
-    Outcome, RefusalCode, Request, RequestHeader, RequestOrigin, RequestResult, Response,
-    StoreEvent, StoreReader, Totals,
+    Outcome, RefusalCode, Request, RequestOrigin, RequestResult, Response, StoreEvent, StoreReader,
+    Totals,
     checkpoint::check_command_version,
-    keys::{Key, Table, append_sequence},
-    records::StoredHeader,
-    retention::Tombstone,
+    keys::{Key, Table},
     running_time::RunningTime,
     transaction::Transaction,
 };
@@ -182,16 +180,7 @@ impl Applier<'_> {
         origin: Option<RequestOrigin>,
     ) -> io::Result<Response> {
         let header = &request.header;
-        let id_key = Table::RequestId.build_key(&header.id);
-        if let Some(sequence) = self.transaction.read(&id_key)? {
-            let header_key = Table::Header.build_sequence_key(sequence);
-            let stored = match self.transaction.read::<StoredHeader>(&header_key)? {
-                Some(stored) => stored.header,
-                None => {
-                    let key = Table::Tombstone.build_sequence_key(sequence);
-                    self.transaction.read_required::<Tombstone>(&key)?.header
-                }
-            };
+        if let Some(stored) = self.find_stored_request(&header.id)? {
             let is_same =
                 stored.statement_hash == header.statement_hash && stored.group == header.group;
             return Ok(if is_same {
@@ -207,21 +196,7 @@ impl Applier<'_> {
         }
         let sequence = self.totals.accepted_count;
         self.totals.accepted_count += 1;
-        self.transaction.put(id_key, &sequence);
-        let header_key = Table::Header.build_sequence_key(sequence);
-        match &origin {
-            Some(origin) => self.transaction.put(header_key, &(header, origin)),
-            None => self.transaction.put(header_key, header),
-        };
-        self.transaction.put(
-            Table::Statement.build_sequence_key(sequence),
-            &request.statement,
-        );
-        self.transaction
-            .put(Table::Pending.build_sequence_key(sequence), &());
-        for key in build_label_keys(header, origin.as_ref(), sequence) {
-            self.transaction.put(key, &());
-        }
+        self.store_request(sequence, &request, origin.as_ref());
         self.events.push(StoreEvent::Accepted {
             sequence,
             request,
@@ -259,21 +234,15 @@ impl Applier<'_> {
             let key = Table::UnconfirmedFinishTime.build_sequence_key(sequence);
             self.transaction.put(key, &());
         }
-        self.transaction
-            .delete(Table::Pending.build_sequence_key(sequence));
-        self.transaction
-            .put(Table::Outcome.build_sequence_key(sequence), &outcome);
         match outcome.result {
             RequestResult::Signed { .. } => self.totals.signed_count += 1,
-            RequestResult::Refused { .. } => {
-                self.totals.refused_count += 1;
-                self.transaction
-                    .put(Table::Refused.build_sequence_key(sequence), &());
-            }
+            RequestResult::Refused { .. } => self.totals.refused_count += 1,
         }
+        let outcome = Arc::new(outcome);
+        self.store_outcome(sequence, &outcome)?;
         self.events.push(StoreEvent::Finished {
             request_id,
-            outcome: Arc::new(outcome),
+            outcome,
         });
         Ok(true)
     }
@@ -306,25 +275,6 @@ impl Applier<'_> {
             is_changed |= self.finish_request(request.header.id, Some(sequence), outcome, true)?;
         }
         Ok(is_changed)
-    }
-
-    fn find_pending_sequence(&self, request_id: &RequestId) -> io::Result<Option<u64>> {
-        let build_pending_key = |sequence| Table::Pending.build_sequence_key(sequence);
-        // The working set holds the state before this batch.
-        let cached = (self.reader.lock().pending.get(request_id)).map(|pending| pending.sequence);
-        if cached.is_some_and(|sequence| !self.transaction.is_changed(&build_pending_key(sequence)))
-        {
-            return Ok(cached);
-        }
-        match self
-            .transaction
-            .read(&Table::RequestId.build_key(request_id))?
-        {
-            Some(sequence) if self.transaction.contains(&build_pending_key(sequence))? => {
-                Ok(Some(sequence))
-            }
-            _ => Ok(None),
-        }
     }
 
     fn open_case(&mut self, record: Arc<CaseRecord>) -> io::Result<bool> {
@@ -474,22 +424,6 @@ impl Applier<'_> {
         self.totals.evidence_count += 1;
         (self.totals.evidence_count, evidence_id)
     }
-}
-
-pub(crate) fn build_label_keys<'a>(
-    header: &'a RequestHeader,
-    origin: Option<&'a RequestOrigin>,
-    sequence: u64,
-) -> impl Iterator<Item = Key> {
-    let release = header
-        .release
-        .as_deref()
-        .map(|release| (Table::ByRelease, release));
-    [(Table::ByGroup, &*header.group)]
-        .into_iter()
-        .chain(release)
-        .chain(origin.map(|origin| (Table::ByToken, &*origin.token_id)))
-        .map(move |(table, label)| append_sequence(&table.build_label_prefix(label), sequence))
 }
 
 pub(crate) fn build_binding_key(group: &Name) -> Key {

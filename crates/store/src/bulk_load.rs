@@ -8,8 +8,9 @@ use rayon::prelude::*;
 
 use crate::{
     Outcome, Request, RequestOrigin, RequestResult, Store, Totals,
-    apply::{build_binding_key, build_label_keys},
+    apply::build_binding_key,
     keys::{Key, Table, encode_value},
+    request_tables::build_label_keys,
 };
 
 const CHUNK_REQUEST_COUNT: u64 = 20_000;

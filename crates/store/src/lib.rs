@@ -21,6 +21,7 @@ mod listing;
 mod load_table;
 mod reader;
 mod records;
+mod request_tables;
 mod retention;
 mod running_time;
 mod snapshot;

@@ -7,11 +7,8 @@ use frostproof_protocol::{Manifest, PublicKey, RequestId};
 
 use crate::{
     Command, Outcome, RefusalCode, RequestHeader, RequestOrigin, RequestResult, RequestStatus,
-    Response, StoreEvent, StoreReader,
-    apply::{Applier, build_label_keys},
-    group_binding::save_authorization_binding,
-    keys::Table,
-    records::StoredHeader,
+    Response, StoreEvent, StoreReader, apply::Applier, group_binding::save_authorization_binding,
+    keys::Table, records::StoredHeader, request_tables::build_label_keys,
 };
 
 /// Part of the meaning of each command that deletes requests.
