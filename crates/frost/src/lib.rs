@@ -20,7 +20,7 @@ mod signature;
 pub use commitment::{WireCommitment, validate_commitment};
 pub use error::{Error, Result};
 pub use key_share::KeyShare;
-pub use nonce::{Nonce, NonceGenerator};
+pub use nonce::{Nonce, NonceGenerator, NonceRandomness};
 pub use round::{MAX_PARTICIPANT_COUNT, Round, WrappedShare};
 pub use signature::{MessageSigner, SignatureVerifier, SignedMessage, verify_signatures};
 

@@ -24,6 +24,16 @@ impl Nonce {
     }
 }
 
+/// The random inputs of some nonces. N1: it has no `Clone`, and deriving the nonces consumes it.
+pub struct NonceRandomness(Zeroizing<Vec<[[u8; 32]; 2]>>);
+
+impl NonceRandomness {
+    /// Returns the number of nonces that this yields.
+    pub fn get_nonce_count(&self) -> usize {
+        self.0.len()
+    }
+}
+
 /// Generates nonces that are not yet bound to a group.
 pub struct NonceGenerator {
     secret: Box<Zeroizing<Scalar>>,
@@ -46,10 +56,21 @@ impl NonceGenerator {
         Ok(Self { secret })
     }
 
-    /// Generates `count` nonces, which share one field inversion.
+    /// Generates `count` nonces.
     pub fn generate(&self, count: usize, rng: &mut impl CryptoRng) -> Vec<Nonce> {
+        self.derive_nonces(Self::draw_randomness(count, rng))
+    }
+
+    /// The first half of [`Self::generate`], which does no arithmetic.
+    pub fn draw_randomness(count: usize, rng: &mut impl CryptoRng) -> NonceRandomness {
         let mut random_bytes = Zeroizing::new(vec![[[0; 32]; 2]; count]);
         rng.fill_bytes(random_bytes.as_flattened_mut().as_flattened_mut());
+        NonceRandomness(random_bytes)
+    }
+
+    /// The second half of [`Self::generate`], which may run on any thread.
+    pub fn derive_nonces(&self, NonceRandomness(random_bytes): NonceRandomness) -> Vec<Nonce> {
+        let count = random_bytes.len();
         let mut points = Vec::with_capacity(2 * count);
         let mut nonces = Vec::with_capacity(count);
         for random_pair in random_bytes.iter() {
