@@ -4,16 +4,20 @@
 
 mod circuit_breaker;
 mod cost;
+mod failure_detector;
 mod fair_queue;
 mod latency;
 mod log_window;
 mod reserve;
 mod timers;
+mod timing;
 
 pub use circuit_breaker::CircuitBreaker;
 pub use cost::{Cost, ROUND_COST, SizeClass, compute_cost};
+pub use failure_detector::{FailureDetector, ObservedTime, ObserverClock, compute_timeout_limit};
 pub use fair_queue::FairQueue;
 pub use latency::{LatencyEstimator, compute_outlier_threshold};
 pub use log_window::{PAUSE_FACTOR, WINDOW_BYTES};
 pub use reserve::subtract_reserve;
 pub use timers::Timers;
+pub use timing::{MAX_FSYNC_TIME, MAX_ROUND_TRIP};

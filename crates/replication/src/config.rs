@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::SigningKey;
+use frostproof_flow::MAX_ROUND_TRIP;
 use frostproof_transport::LinkOptions;
 use openraft::SnapshotPolicy;
 
@@ -19,12 +20,8 @@ const MIN_SEGMENT_BYTES: u64 = 16 << 10;
 
 /// A silent link is dialed again after this long, since TCP's retransmissions back off without limit.
 const LINK_TIMEOUT: Duration = Duration::from_secs(3);
-/// The longest round trip at which the default `leader_lease` lets a command commit.
-pub(crate) const MAX_ROUND_TRIP: Duration = Duration::from_millis(1100);
 /// TCP, TLS and the hello take three round trips. The fourth covers one retransmission.
 const HANDSHAKE_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_mul(4);
-/// A write that takes this long counts as blocked. A saturated store stalls for a tenth of it.
-pub(crate) const DISK_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this long without a Raft message, the status names no leader, whatever the heartbeats say.
 pub(crate) const LEADER_TIMEOUT: Duration = Duration::from_millis(1500);
 

@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use frostproof_flow::MAX_FSYNC_TIME;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, LogIdOptionExt, RaftMetrics};
 use tokio::time::{Instant, sleep_until};
@@ -12,7 +13,7 @@ use super::handle::FailoverHandle;
 use super::monitor::{Action, ClusterMonitor, LocalState};
 use super::storage_monitor::StorageSample;
 use crate::applier::Raft;
-use crate::config::{DISK_TIMEOUT, LEADER_TIMEOUT};
+use crate::config::LEADER_TIMEOUT;
 use crate::error::Error;
 use crate::heartbeat::HEARTBEAT_INTERVAL;
 use crate::membership::{Membership, NODE_ID_LIMIT};
@@ -144,7 +145,7 @@ impl FailoverDriver<'_> {
                 applied_end_index: get_next_index(applier.get_applied_log_id()),
                 write_age,
                 last_write_duration: log.get_last_write_duration(),
-                is_blocked: write_age.max(applier.get_stall_time()) >= DISK_TIMEOUT
+                is_blocked: write_age.max(applier.get_stall_time()) >= MAX_FSYNC_TIME
                     || self.storage.check_free_space().is_err(),
             },
         }

@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
-use crate::config::DISK_TIMEOUT;
+use frostproof_flow::MAX_FSYNC_TIME;
+
 use crate::types::Ballot;
 
 /// An election takes three writes, and a replica with a longer write counts as blocked.
-const MAX_BACKOFF: Duration = DISK_TIMEOUT.saturating_mul(3);
+const MAX_BACKOFF: Duration = MAX_FSYNC_TIME.saturating_mul(3);
 
 #[derive(Default)]
 pub(super) struct ElectionTimer {

@@ -5,15 +5,14 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use frostproof_flow::compute_outlier_threshold;
+use frostproof_flow::{MAX_FSYNC_TIME, compute_outlier_threshold, compute_timeout_limit};
 
 use super::delay_history::DelayHistory;
 use super::election::ElectionTimer;
 use super::handover::{Handover, HandoverCause};
-use super::peer_monitor::{PeerMonitor, compute_timeout_limit};
+use super::peer_monitor::PeerMonitor;
 use super::sample_window::WINDOW_DURATION;
 use super::storage_monitor::{StorageMonitor, StorageSample};
-use crate::config::DISK_TIMEOUT;
 use crate::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, ReplicaState};
 use crate::types::{LogId, Vote};
 
@@ -253,7 +252,7 @@ impl ClusterMonitor {
     /// Returns how long this replica lets an election run. The peers' delays do not show slow disks
     /// then, since nothing else is written.
     fn get_candidate_interval(&self, local: &LocalState) -> Duration {
-        let write_duration = local.storage.last_write_duration.min(DISK_TIMEOUT);
+        let write_duration = local.storage.last_write_duration.min(MAX_FSYNC_TIME);
         self.get_election_duration().max(write_duration * 3)
     }
 
@@ -307,7 +306,7 @@ impl ClusterMonitor {
         // Beyond the duration of an election, each commit loses more time than a handover takes.
         let is_load_peak = (self.delay_history).is_load_peak(now, self.get_election_duration());
         // The followers' disks are idle during the winner's last write, and so seem faster for a window.
-        let write_duration = local.storage.last_write_duration.min(DISK_TIMEOUT);
+        let write_duration = local.storage.last_write_duration.min(MAX_FSYNC_TIME);
         let is_comparable = now >= self.elected_at? + write_duration + WINDOW_DURATION;
         let causes = [
             request,

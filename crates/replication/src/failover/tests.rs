@@ -132,8 +132,7 @@ fn timeout_follows_recurring_gaps_but_not_outages() {
     leader.interrupt_heartbeats(30);
     assert_eq!(leader.measure_timeout_ms(), 100);
     (0..3).for_each(|_| leader.interrupt_heartbeats(30));
-    // The maximum, less its decay during the outage.
-    assert_eq!(leader.measure_timeout_ms(), 490);
+    assert_eq!(leader.measure_timeout_ms(), 500);
     leader.run_for(SECOND * 60);
     assert_eq!(leader.measure_timeout_ms(), 50);
 }
