@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
+use tokio::time::Instant;
 
 use crate::Error;
 use crate::applier::Raft;
@@ -60,9 +61,15 @@ async fn request_purge(settings: &ReplicaSettings, storage: &Storage, raft: &Raf
     let purge_end = {
         let index = storage.log.lock_index();
         let peer_end = replicated_end.max(index.find_suffix_start(settings.max_log_bytes));
+        let pinned_index = storage.log_pins.find_pinned_index(
+            |first_index| index.get_suffix_bytes(first_index),
+            || storage.get_spare_bytes(),
+            Instant::now(),
+        );
         let purge_end = index
             .find_suffix_start(settings.retained_log_bytes)
             .min(peer_end)
+            .min(pinned_index.unwrap_or(u64::MAX))
             .min(applied_end);
         if index.get_prefix_bytes(purge_end) < settings.segment_bytes {
             return;

@@ -27,6 +27,7 @@ mod import;
 mod leader_report;
 mod leader_router;
 mod log;
+mod log_pins;
 mod membership;
 mod membership_change;
 mod node;

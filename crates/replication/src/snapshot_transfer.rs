@@ -93,8 +93,20 @@ impl Write for ChunkWriter<'_> {
     }
 }
 
-/// Downloads the current state of a peer.
+/// Downloads the current state of a peer, and pins the entries after it in the peers' logs.
 pub(crate) async fn download_snapshot(
+    storage: &Storage,
+    dialer: &PeerDialer,
+    source: &PeerClient,
+) -> Result<(AppliedState, Box<dyn SnapshotSink>), CopyError> {
+    let result = download_state(storage, dialer, source).await;
+    if result.is_err() {
+        storage.log_pins.requested.send_replace(None);
+    }
+    result
+}
+
+async fn download_state(
     storage: &Storage,
     dialer: &PeerDialer,
     source: &PeerClient,
@@ -110,6 +122,7 @@ pub(crate) async fn download_snapshot(
     }
     let peer = &source.name;
     tracing::info!(peer, index = state.log_id.index, "downloading a snapshot");
+    (storage.log_pins.requested).send_replace(Some(state.log_id.index + 1));
 
     let applier = storage.applier.clone();
     let mut sink = run_blocking(move || applier.create_sink()).await?;

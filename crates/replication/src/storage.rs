@@ -16,6 +16,7 @@ use crate::gate_record::{
     GATE_FILE_NAME, GateRecord, KEY_FILE_NAME, SPARE_FILE_NAME, STOLEN_KEYS_FILE_NAME,
 };
 use crate::log::{LogStore, Record};
+use crate::log_pins::LogPins;
 use crate::membership::{Membership, PublicKey};
 use crate::snapshot_space::SnapshotSpace;
 use crate::types::{
@@ -142,6 +143,7 @@ pub(crate) struct Storage {
     pub gate: Arc<GateRecord>,
     /// Raft has been asked to purge the entries below this index.
     pub purge_end_index: AtomicU64,
+    pub log_pins: LogPins,
     directory: PathBuf,
     reserved_bytes: u64,
     snapshot_space: SnapshotSpace,
@@ -194,6 +196,7 @@ impl Storage {
             applier,
             gate,
             purge_end_index: AtomicU64::default(),
+            log_pins: LogPins::default(),
             directory: config.data_dir.clone(),
             reserved_bytes: config.settings.reserved_disk_bytes,
             snapshot_space: SnapshotSpace::default(),
@@ -303,6 +306,11 @@ impl Storage {
     pub fn record_snapshot_shortage(&self) -> io::Result<()> {
         (self.snapshot_space).record_shortage(self.get_free_bytes()?, Instant::now());
         Ok(())
+    }
+
+    /// Returns the free bytes above twice the reserve, where a gateway starts to reject its clients.
+    pub fn get_spare_bytes(&self) -> u64 {
+        (self.get_free_bytes()).map_or(0, |bytes| bytes.saturating_sub(2 * self.reserved_bytes))
     }
 
     fn get_free_bytes(&self) -> io::Result<u64> {

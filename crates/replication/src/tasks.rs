@@ -13,6 +13,7 @@ use crate::compaction::compact_log;
 use crate::config::LEADER_TIMEOUT;
 use crate::failover::{FailoverDriver, HandoverCause};
 use crate::leader_router::LEADER_RETRY_DELAY;
+use crate::log_pins::renew_pins;
 use crate::membership_change::{MembershipDriver, PreparationCall};
 use crate::node::Node;
 use crate::periodic_probes::probe_periodically;
@@ -55,6 +56,11 @@ pub(crate) async fn run_tasks(
     });
     spawn_task(&node, &mut tasks, |node| async move {
         Some(compact_log(&node.config, &node.storage, &node.raft).await)
+    });
+    spawn_task(&node, &mut tasks, |node| async move {
+        let retained_log_bytes = node.config.settings.retained_log_bytes;
+        renew_pins(&node.storage, &node.peers, retained_log_bytes).await;
+        None
     });
     spawn_task(&node, &mut tasks, |node| async move {
         Some(node.storage.gate.wait_for_failure().await.into())

@@ -152,6 +152,11 @@ impl LogIndex {
         }
     }
 
+    /// Returns the size of the entries from `first_index` on.
+    pub fn get_suffix_bytes(&self, first_index: u64) -> u64 {
+        self.get_prefix_bytes(u64::MAX) - self.get_prefix_bytes(first_index)
+    }
+
     pub fn get_first_index(&self) -> u64 {
         self.slots
             .front()

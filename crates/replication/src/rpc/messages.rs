@@ -110,6 +110,9 @@ pub(crate) enum Request {
     Headers(SignedHeaders),
     /// Feature version 4. Answered by `Headers`, also while the boot gate is closed.
     GetHeaders,
+    /// Asks to keep the entries from `first_index` on for a while. Feature version 4. Answered by
+    /// `PinnedBytes`, also while the boot gate is closed.
+    PinLog { first_index: u64 },
 }
 
 /// Unverified.
@@ -202,6 +205,7 @@ pub(crate) enum Response {
     Prepared(Result<(), PrepareError>),
     Headers(SignedHeaders),
     Histories(Box<Histories>),
+    PinnedBytes(u64),
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]

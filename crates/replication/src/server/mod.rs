@@ -21,6 +21,7 @@ use crate::failover::FailoverHandle;
 use crate::gate::{ColdStart, Declarations, hash_entries};
 use crate::headers::HeaderExchange;
 use crate::leader_report::LeaderReports;
+use crate::log_pins::answer_pin;
 use crate::membership_change::Preparations;
 use crate::peer_table::PeerTable;
 use crate::probe::Prober;
@@ -204,6 +205,7 @@ impl RequestServer {
                     .await
                     .map(Response::Prepared)
             }
+            Request::PinLog { first_index } => Ok(answer_pin(&self.storage, peer_key, first_index)),
             Request::OpenSnapshot => session.snapshot.open(&self.storage.applier).await,
             Request::ReadSnapshot => session.snapshot.read_chunk().await,
             Request::LeaderReport(report) => {

@@ -150,6 +150,34 @@ async fn empty_replica_installs_a_snapshot_under_load() {
 }
 
 #[tokio::test]
+async fn transfer_that_outlasts_the_log_limit_needs_no_second_snapshot() {
+    let mut cluster = start_compacted_cluster(3).await;
+    let (leader, followers) = cluster.wait_for_leader().await;
+    let receiver = followers[0];
+    cluster.crash_node(receiver).await;
+    cluster.erase_disk(receiver);
+    let directory = get_node_directory(&cluster.configs[receiver]).to_owned();
+    fs::create_dir_all(&directory).unwrap();
+    fs::write(directory.join("blocked-sink"), "").unwrap();
+    cluster.start_node(receiver).await;
+    wait_until("the transfer", || directory.join("waiting-sink").exists()).await;
+
+    let settings = &cluster.configs[leader].settings;
+    let command_count = 8 * settings.max_log_bytes as usize / 10_000;
+    cluster.commit_commands(leader, command_count, 10_000).await;
+    fs::remove_file(directory.join("blocked-sink")).unwrap();
+    cluster.assert_nothing_lost().await;
+    let machine = cluster.get_machine(receiver);
+    assert_eq!(machine.state.lock().installed_snapshot_count, 1);
+
+    let max_segment_count = (settings.max_log_bytes / settings.segment_bytes) as usize + 10;
+    wait_until("the end of the pin", || {
+        cluster.list_segments(leader).len() <= max_segment_count
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn replica_that_cannot_store_a_snapshot_stops() {
     let mut cluster = start_compacted_cluster(3).await;
     cluster.crash_node(1).await;

@@ -150,6 +150,10 @@ impl StateMachine for TestMachine {
     }
 
     fn create_snapshot_sink(&mut self) -> io::Result<Vec<u8>> {
+        while self.path.with_file_name("blocked-sink").exists() {
+            fs::write(self.path.with_file_name("waiting-sink"), "")?;
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
         match self.path.with_file_name("failing-sink").exists() {
             true => Err(io::Error::other("the sink's disk fails")),
             false => Ok(Vec::new()),
