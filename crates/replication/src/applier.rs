@@ -175,7 +175,6 @@ struct SharedApplier {
     /// The newest state that is known to be durable.
     persisted: Mutex<Option<AppliedState>>,
     apply_timer: StallTimer,
-    command_count: AtomicU64,
 }
 
 #[derive(Clone)]
@@ -192,7 +191,6 @@ impl Applier {
             machine: Mutex::new(Box::new(machine)),
             persisted: Mutex::default(),
             apply_timer: StallTimer::default(),
-            command_count: AtomicU64::default(),
         })))
     }
 
@@ -219,11 +217,6 @@ impl Applier {
     /// Returns the age of the running call of [`StateMachine::apply`], or zero.
     pub fn get_stall_time(&self) -> Duration {
         self.0.apply_timer.get_elapsed()
-    }
-
-    /// Returns the number of commands that were applied since the start.
-    pub fn get_command_count(&self) -> u64 {
-        self.0.command_count.load(Ordering::Relaxed)
     }
 
     pub fn get_applied_log_id(&self) -> Option<LogId> {
@@ -402,7 +395,6 @@ impl Applier {
             );
             return Err(io::Error::other(message));
         }
-        (self.0.command_count).fetch_add(commands.len() as u64, Ordering::Relaxed);
         (self.0.can_store_history).store(machine.is_history_enabled(), Ordering::Relaxed);
         self.0.applied.send_replace(Some(state));
         let mut responses = responses.into_iter();

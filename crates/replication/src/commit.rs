@@ -14,6 +14,7 @@ use crate::error::CallError;
 use crate::failover::FailoverHandle;
 use crate::leader_router::LeaderRouter;
 use crate::peer_table::PeerTable;
+use crate::proposal_queue::ProposalClass;
 use crate::rpc::{AppliedBatch, EncodedRequest, Request, Response, StageRequest};
 use crate::storage::Storage;
 use crate::types::{CommandBatch, RaftData, has_large_command};
@@ -46,11 +47,12 @@ impl Committer {
     /// Repeats the batch at each new leader until `deadline`, and waits for the local apply.
     pub async fn commit_commands(
         &self,
+        class: ProposalClass,
         commands: Vec<Bytes>,
         deadline: Instant,
     ) -> Result<AppliedBatch, CallError> {
         let batch = CommandBatch(Arc::new(commands));
-        let attempt = |raft, leader_index| self.commit_at(raft, leader_index, batch.clone());
+        let attempt = |raft, leader_index| self.commit_at(raft, leader_index, class, batch.clone());
         let applied = self.router.call_leader(deadline, attempt).await?;
         // The batch is committed, so it succeeds even if this replica lags past the deadline.
         let _ = timeout_at(deadline, self.storage.applier.wait_for_index(applied.index)).await;
@@ -61,16 +63,21 @@ impl Committer {
         &self,
         raft: &Raft,
         leader_index: usize,
+        class: ProposalClass,
         batch: CommandBatch,
     ) -> Result<AppliedBatch, CallError> {
         let Some(leader) = self.peers.get_member(leader_index) else {
             return self.commit_locally(raft, batch).await;
         };
-        let connection = match has_large_command(&batch.0) {
-            true => &leader.bulk,
-            false => &leader.data,
+        let (connection, request) = match class {
+            _ if has_large_command(&batch.0) => (&*leader.bulk, Request::Propose(batch)),
+            ProposalClass::Live => (&leader.data, Request::Propose(batch)),
+            ProposalClass::Backfill if leader.bulk.get_feature_version() >= 4 => {
+                (&*leader.bulk, Request::ProposeBackfill(batch))
+            }
+            ProposalClass::Backfill => (&*leader.bulk, Request::Propose(batch)),
         };
-        let request = EncodedRequest::encode_any_request(Request::Propose(batch)).await;
+        let request = EncodedRequest::encode_any_request(request).await;
         match connection.send_request(request).await? {
             Response::Applied(applied) => Ok(applied),
             _ => Err(CallError::from_unexpected_response()),

@@ -7,12 +7,12 @@
 //! `node` creates the parts and `tasks` runs them. Each part owns its state, and imports neither.
 
 mod applier;
+mod batch_pacer;
 mod begin_term;
 mod blocking;
 mod byte_window;
 mod catch_up;
 mod commit;
-mod commit_interval;
 mod compaction;
 mod config;
 mod error;
@@ -66,6 +66,7 @@ pub use history::{BeginTerm, History, LogPosition, compute_incarnation_term};
 #[cfg(feature = "bulk-load")]
 pub use import::import_commands;
 pub use operator::{OperatorClient, OperatorError};
+pub use proposal_queue::ProposalClass;
 pub use replica::Replica;
 pub use restore::{has_complete_log, restore};
 pub use rpc::messages::FEATURE_VERSION;

@@ -6,6 +6,7 @@ use frostproof_transport::Connector;
 use tokio::sync::{mpsc, watch};
 
 use crate::applier::Raft;
+use crate::byte_window::ByteWindow;
 use crate::commit::Committer;
 use crate::config::ReplicaConfig;
 use crate::failover::FailoverHandle;
@@ -48,7 +49,7 @@ impl Node {
         config: ReplicaConfig,
         storage: Storage,
         connector: Arc<dyn Connector>,
-        proposal_queue: mpsc::WeakSender<Proposal>,
+        proposal_queues: [mpsc::WeakSender<Proposal>; 2],
     ) -> Self {
         let settings = &config.settings;
         let storage = Arc::new(storage);
@@ -89,8 +90,8 @@ impl Node {
                 failover.clone(),
             ),
             router: router.clone(),
-            applier: storage.applier.clone(),
-            queue: proposal_queue,
+            queues: proposal_queues,
+            large_window: ByteWindow::new(),
             request_timeout: settings.request_timeout,
         });
         let preparations = Arc::new(Preparations::new(

@@ -1,4 +1,4 @@
-//! The queue through which callers pass commands to the replica's thread.
+//! The queues through which callers pass commands to the replica's thread.
 
 use std::time::Duration;
 
@@ -10,6 +10,15 @@ use crate::error::{CallError, STOPPED_CAUSE, describe_send_error};
 use crate::rpc::AppliedBatch;
 
 pub(crate) const MAX_QUEUED_PROPOSALS: usize = 65_536;
+
+/// Each class has its own queue, its own log entries and its own connection to the leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProposalClass {
+    Live,
+    /// May wait some milliseconds for others to share its commit. The caller limits the bytes that
+    /// it has in flight, since a live entry waits for those that precede it in the log.
+    Backfill,
+}
 
 /// Commands that are committed together, in one entry.
 pub(crate) struct Proposal {

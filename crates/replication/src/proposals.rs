@@ -10,21 +10,19 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::applier::{Applier, Raft};
+use crate::applier::Raft;
+use crate::batch_pacer::{BatchPacer, Pause, StartedBatch};
 use crate::byte_window::ByteWindow;
 use crate::commit::Committer;
-use crate::commit_interval::CommitInterval;
 use crate::error::{CallError, STOPPED_CAUSE};
 use crate::leader_router::LeaderRouter;
-use crate::proposal_queue::{MAX_QUEUED_PROPOSALS, Proposal, submit_proposal};
+use crate::proposal_queue::{MAX_QUEUED_PROPOSALS, Proposal, ProposalClass, submit_proposal};
 use crate::rpc::AppliedBatch;
 use crate::types::{COMMAND_OVERHEAD_BYTES, CommandBatch, LARGE_COMMAND_BYTES, has_large_command};
 
-/// A batch starts when the earlier ones are committed, or after this fraction of a commit's usual
-/// duration. Batching thus adds an eighth of that duration to the average proposal.
-const BATCHES_PER_COMMIT: u32 = 4;
-/// Reached only by full batches, which start at once, and while no commit completes.
-const MAX_BATCHES_IN_FLIGHT: usize = 64;
+/// Of each class. A batch in each millisecond reaches it only if a commit takes 400 ms, and four
+/// followers together stay below the leader's `MAX_REQUESTS_IN_FLIGHT`.
+const MAX_BATCHES_IN_FLIGHT: usize = 400;
 /// Once a large command is on its way, it has this many times `request_timeout`. Giving up would
 /// waste its transfer, and its caller would send it again.
 const LARGE_TIMEOUT_FACTOR: u32 = 4;
@@ -32,16 +30,21 @@ const LARGE_TIMEOUT_FACTOR: u32 = 4;
 pub(crate) struct ProposalBatcher {
     pub committer: Committer,
     pub router: LeaderRouter,
-    pub applier: Applier,
-    /// Weak, so that the queue closes with the last handle of the replica.
-    pub queue: mpsc::WeakSender<Proposal>,
+    /// Indexed by `ProposalClass`. Weak, so that they close with the last handle of the replica.
+    pub queues: [mpsc::WeakSender<Proposal>; 2],
+    /// For this replica's large commands, of both classes.
+    pub large_window: ByteWindow,
     pub request_timeout: Duration,
 }
 
 impl ProposalBatcher {
-    pub async fn propose_commands(&self, commands: Vec<Bytes>) -> Result<AppliedBatch, CallError> {
-        let queue =
-            (self.queue.upgrade()).ok_or_else(|| CallError::Rejected(STOPPED_CAUSE.to_owned()))?;
+    pub async fn propose_commands(
+        &self,
+        class: ProposalClass,
+        commands: Vec<Bytes>,
+    ) -> Result<AppliedBatch, CallError> {
+        let queue = (self.queues[class as usize].upgrade())
+            .ok_or_else(|| CallError::Rejected(STOPPED_CAUSE.to_owned()))?;
         submit_proposal(&queue, commands, self.request_timeout).await
     }
 
@@ -49,6 +52,7 @@ impl ProposalBatcher {
     pub async fn commit_forwarded_batch(
         &self,
         raft: &Raft,
+        class: ProposalClass,
         batch: CommandBatch,
     ) -> Result<AppliedBatch, CallError> {
         // Not from the status: followers learn of a new leader before their acknowledgements reach it.
@@ -61,46 +65,45 @@ impl ProposalBatcher {
             // It has passed its own replica's window, and must not wait behind the leader's backlog.
             return self.committer.commit_locally(raft, batch).await;
         }
-        self.propose_commands(Arc::unwrap_or_clone(batch.0)).await
+        self.propose_commands(class, Arc::unwrap_or_clone(batch.0))
+            .await
     }
 
     /// Returns when `queue` is closed and every proposal has its result.
-    pub async fn commit_proposals(&self, mut queue: mpsc::Receiver<Proposal>) {
-        let large_window = ByteWindow::new();
+    pub async fn commit_proposals(
+        &self,
+        class: ProposalClass,
+        mut queue: mpsc::Receiver<Proposal>,
+    ) {
         let (mut batches, mut large_proposals) = (FuturesUnordered::new(), FuturesUnordered::new());
-        let mut commit_duration = Duration::ZERO;
+        let mut pacer = BatchPacer::new(class, Instant::now());
         let mut timer = pin!(sleep_until(Instant::now()));
-        let mut is_paused = false;
-        let mut commit_interval = CommitInterval::new(Instant::now());
-        let mut min_pause = Duration::ZERO;
+        let mut pause: Option<Pause> = None;
         loop {
             let has_capacity = batches.len() < MAX_BATCHES_IN_FLIGHT
                 && large_proposals.len() < MAX_QUEUED_PROPOSALS;
             tokio::select! {
                 biased;
-                Some(duration) = batches.next() => {
-                    commit_duration = duration;
-                    is_paused &= !batches.is_empty() || !min_pause.is_zero();
+                Some(()) = batches.next() => {
+                    pause.take_if(|pause| pause.ends_when_idle && batches.is_empty());
                 }
                 Some(()) = large_proposals.next() => {}
-                () = &mut timer, if is_paused => is_paused = false,
-                Some(first) = queue.recv(), if !is_paused && has_capacity => {
+                () = &mut timer, if pause.is_some() => pause = None,
+                Some(first) = queue.recv(), if pause.is_none() && has_capacity => {
                     let (batch, is_full) = collect_batch(first, &mut queue, |proposal| {
-                        large_proposals.push(self.commit_large_proposal(&large_window, proposal));
+                        large_proposals.push(self.commit_large_proposal(proposal));
                     });
                     if let Some(deadline) = batch.last().map(|proposal| proposal.deadline) {
-                        let now = Instant::now();
-                        min_pause = commit_interval.update_interval(now, self.applier.get_command_count());
-                        if !self.router.is_leading() {
-                            // A forwarded batch costs less than a commit, and waits again at the leader.
-                            min_pause /= BATCHES_PER_COMMIT;
+                        pause = pacer.record_batch(Instant::now(), &StartedBatch {
+                            proposal_count: batch.len(),
+                            command_count: batch.iter().map(|proposal| proposal.commands.len()).sum(),
+                            is_full,
+                            is_forwarded: !self.router.is_leading(),
+                        });
+                        if let Some(pause) = &pause {
+                            timer.as_mut().reset(pause.end);
                         }
-                        // While proposals arrive singly, a pause would merge too few to save anything.
-                        is_paused = !is_full && (batch.len() > 1 || !min_pause.is_zero());
-                        if is_paused {
-                            timer.as_mut().reset(now + min_pause.max(commit_duration / BATCHES_PER_COMMIT));
-                        }
-                        batches.push(self.commit_batch(batch, deadline));
+                        batches.push(self.commit_batch(class, batch, deadline));
                     }
                 }
                 else => return,
@@ -108,16 +111,23 @@ impl ProposalBatcher {
         }
     }
 
-    /// Returns the time that it took.
-    async fn commit_batch(&self, proposals: Vec<Proposal>, deadline: Instant) -> Duration {
-        let started_at = Instant::now();
+    async fn commit_batch(
+        &self,
+        class: ProposalClass,
+        proposals: Vec<Proposal>,
+        deadline: Instant,
+    ) {
         let mut commands = Vec::with_capacity(proposals.len());
         let mut senders = Vec::with_capacity(proposals.len());
         for proposal in proposals {
             senders.push((proposal.response, proposal.commands.len()));
             commands.extend(proposal.commands);
         }
-        match self.committer.commit_commands(commands, deadline).await {
+        match self
+            .committer
+            .commit_commands(class, commands, deadline)
+            .await
+        {
             Ok(AppliedBatch { index, responses }) => {
                 let mut responses = responses.into_iter();
                 for (sender, command_count) in senders {
@@ -131,16 +141,23 @@ impl ProposalBatcher {
                 }
             }
         }
-        started_at.elapsed()
     }
 
-    async fn commit_large_proposal(&self, window: &ByteWindow, proposal: Proposal) {
-        let reservation = timeout_at(proposal.deadline, window.reserve(&proposal.commands)).await;
+    async fn commit_large_proposal(&self, proposal: Proposal) {
+        let reservation = timeout_at(
+            proposal.deadline,
+            self.large_window.reserve(&proposal.commands),
+        )
+        .await;
         let result = match reservation {
             Ok(_reservation) => {
                 let timeout = self.request_timeout * LARGE_TIMEOUT_FACTOR;
                 self.committer
-                    .commit_commands(proposal.commands, Instant::now() + timeout)
+                    .commit_commands(
+                        ProposalClass::Live,
+                        proposal.commands,
+                        Instant::now() + timeout,
+                    )
                     .await
             }
             Err(_) => Err(build_expiry_error()),

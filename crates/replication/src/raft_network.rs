@@ -26,7 +26,9 @@ use crate::rpc::{
 use crate::storage::Storage;
 use crate::types::{Entry, TypeConfig};
 
-const MAX_APPENDS_IN_FLIGHT: usize = 32;
+/// Includes the notifications of the commit index. At four of either in each millisecond, it covers a
+/// round trip of 250 ms; with fewer, an entry would wait for an earlier one's acknowledgement.
+const MAX_APPENDS_IN_FLIGHT: usize = 1024;
 
 type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
 

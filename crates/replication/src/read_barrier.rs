@@ -1,11 +1,15 @@
 //! Linearizable reads with Raft's ReadIndex, which relies on no clock.
 
+use std::mem;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use openraft::{LinearizerOption, ReadPolicy};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::ReadBarrierError;
 use crate::applier::{Applier, Raft};
@@ -16,6 +20,11 @@ use crate::peer_table::PeerTable;
 use crate::rpc::{Request, Response};
 
 pub(crate) const MAX_QUEUED_BARRIERS: usize = 65_536;
+/// A barrier starts when the earlier ones have ended, or this long after the last. Each costs a message
+/// to every follower, and on a long link a caller must not wait for an earlier barrier's round trips.
+const BARRIER_INTERVAL: Duration = Duration::from_millis(4);
+/// Reached only if a barrier takes over half a second.
+const MAX_BARRIERS_IN_FLIGHT: usize = 128;
 
 pub(crate) type BarrierSender = oneshot::Sender<Result<(), ReadBarrierError>>;
 
@@ -29,12 +38,30 @@ pub(crate) struct ReadBarriers {
 impl ReadBarriers {
     /// Serves all queued callers with one barrier, which starts after the last of them arrived.
     pub async fn serve_barriers(&self, mut queue: mpsc::Receiver<BarrierSender>) {
-        let mut senders = Vec::new();
-        while queue.recv_many(&mut senders, MAX_QUEUED_BARRIERS).await > 0 {
-            let result = self.wait_for_barrier().await;
-            for sender in senders.drain(..) {
-                let _ = sender.send(result.clone());
+        let (mut barriers, mut senders) = (FuturesUnordered::new(), Vec::new());
+        let mut timer = pin!(sleep_until(Instant::now()));
+        loop {
+            let may_start = barriers.is_empty()
+                || timer.is_elapsed() && barriers.len() < MAX_BARRIERS_IN_FLIGHT;
+            tokio::select! {
+                biased;
+                Some(()) = barriers.next() => {}
+                () = &mut timer, if !may_start && !timer.is_elapsed() => {}
+                count = queue.recv_many(&mut senders, MAX_QUEUED_BARRIERS), if may_start => {
+                    if count == 0 {
+                        return barriers.collect().await;
+                    }
+                    timer.as_mut().reset(Instant::now() + BARRIER_INTERVAL);
+                    barriers.push(self.serve_barrier(mem::take(&mut senders)));
+                }
             }
+        }
+    }
+
+    async fn serve_barrier(&self, senders: Vec<BarrierSender>) {
+        let result = self.wait_for_barrier().await;
+        for sender in senders {
+            let _ = sender.send(result.clone());
         }
     }
 

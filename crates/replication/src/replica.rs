@@ -17,7 +17,7 @@ use crate::membership::PeerList;
 use crate::membership_change::{MAX_QUEUED_PREPARATIONS, PreparationCall};
 use crate::node::Node;
 use crate::peer_table::PeerTable;
-use crate::proposal_queue::{MAX_QUEUED_PROPOSALS, Proposal, submit_proposal};
+use crate::proposal_queue::{MAX_QUEUED_PROPOSALS, Proposal, ProposalClass, submit_proposal};
 use crate::read_barrier::{BarrierSender, MAX_QUEUED_BARRIERS};
 use crate::revoked_keys::RevokedKeys;
 use crate::rpc::LINK_EVENT_CAPACITY;
@@ -32,7 +32,8 @@ use crate::{
 /// One replica of the command log. Dropping the last clone stops it.
 #[derive(Clone, Debug)]
 pub struct Replica {
-    proposals: mpsc::Sender<Proposal>,
+    /// Indexed by `ProposalClass`.
+    proposals: [mpsc::Sender<Proposal>; 2],
     barriers: mpsc::Sender<BarrierSender>,
     stop: mpsc::Sender<StopMode>,
     status: StatusReader,
@@ -128,7 +129,9 @@ impl Replica {
         config.validate()?;
         let storage = Storage::open(&config, state_machine).await?;
 
-        let (proposal_sender, proposals) = mpsc::channel(MAX_QUEUED_PROPOSALS);
+        let (live_sender, live_proposals) = mpsc::channel(MAX_QUEUED_PROPOSALS);
+        let (backfill_sender, backfill_proposals) = mpsc::channel(MAX_QUEUED_PROPOSALS);
+        let proposal_senders = [live_sender, backfill_sender];
         let (barrier_sender, barriers) = mpsc::channel(MAX_QUEUED_BARRIERS);
         let (preparation_sender, preparations) = mpsc::channel(MAX_QUEUED_PREPARATIONS);
         let (stop_sender, stop) = mpsc::channel(1);
@@ -138,7 +141,7 @@ impl Replica {
             config,
             storage,
             connector,
-            proposal_sender.downgrade(),
+            proposal_senders.each_ref().map(mpsc::Sender::downgrade),
         ));
         let (event_sender, link_events) = mpsc::channel(LINK_EVENT_CAPACITY);
         let peers = node.peers.clone();
@@ -151,7 +154,7 @@ impl Replica {
         )?;
 
         let replica = Self {
-            proposals: proposal_sender,
+            proposals: proposal_senders,
             barriers: barrier_sender,
             stop: stop_sender,
             status: node.status.create_reader(),
@@ -173,7 +176,7 @@ impl Replica {
                 node,
                 NodeInputs {
                     link_events,
-                    proposals,
+                    proposals: [live_proposals, backfill_proposals],
                     preparations,
                     barriers,
                     stop,
@@ -204,12 +207,27 @@ impl Replica {
     /// Like [`Replica::propose`], for commands that share one log entry. `MAX_COMMAND_BYTES` limits
     /// their total size.
     pub async fn propose_all(&self, commands: Vec<Bytes>) -> Result<Vec<Bytes>, ProposeError> {
+        self.propose_in_class(ProposalClass::Live, commands).await
+    }
+
+    /// Like [`Replica::propose_all`], for any class.
+    pub async fn propose_in_class(
+        &self,
+        class: ProposalClass,
+        commands: Vec<Bytes>,
+    ) -> Result<Vec<Bytes>, ProposeError> {
         let size_bytes: usize = commands.iter().map(Bytes::len).sum();
         if size_bytes > MAX_COMMAND_BYTES {
             let cause = format!("it has {size_bytes} bytes, over the limit of {MAX_COMMAND_BYTES}");
             return Err(ProposeError::NotAccepted(cause));
         }
-        match submit_proposal(&self.proposals, commands, self.request_timeout).await {
+        match submit_proposal(
+            &self.proposals[class as usize],
+            commands,
+            self.request_timeout,
+        )
+        .await
+        {
             Ok(applied) => Ok(applied.responses),
             Err(CallError::Rejected(cause)) => Err(ProposeError::NotAccepted(cause)),
             Err(CallError::Failed(cause)) => Err(ProposeError::OutcomeUnknown(cause)),

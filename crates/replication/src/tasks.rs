@@ -17,7 +17,7 @@ use crate::log_pins::renew_pins;
 use crate::membership_change::{MembershipDriver, PreparationCall};
 use crate::node::Node;
 use crate::periodic_probes::probe_periodically;
-use crate::proposal_queue::Proposal;
+use crate::proposal_queue::{Proposal, ProposalClass};
 use crate::raft_network::RaftNetwork;
 use crate::read_barrier::BarrierSender;
 use crate::revocation::exchange_reports;
@@ -30,7 +30,8 @@ pub(crate) enum StopMode {
 
 pub(crate) struct NodeInputs {
     pub link_events: mpsc::Receiver<LinkEvent>,
-    pub proposals: mpsc::Receiver<Proposal>,
+    /// Indexed by `ProposalClass`.
+    pub proposals: [mpsc::Receiver<Proposal>; 2],
     pub preparations: mpsc::Receiver<PreparationCall>,
     pub barriers: mpsc::Receiver<BarrierSender>,
     /// Closing the channel stops the node too.
@@ -69,7 +70,12 @@ pub(crate) async fn run_tasks(
         run_raft(&node).await.err()
     });
     spawn_task(&node, &mut tasks, |node| async move {
-        node.proposals.commit_proposals(proposals).await;
+        let [live, backfill] = proposals;
+        tokio::join!(
+            biased;
+            node.proposals.commit_proposals(ProposalClass::Live, live),
+            node.proposals.commit_proposals(ProposalClass::Backfill, backfill),
+        );
         None
     });
     spawn_task(&node, &mut tasks, |node| async move {

@@ -315,7 +315,7 @@ async fn open_node(config: ReplicaConfig) -> Node {
         config,
         storage,
         Arc::new(TcpConnector),
-        mpsc::channel(1).0.downgrade(),
+        [(); 2].map(|()| mpsc::channel(1).0.downgrade()),
     )
 }
 

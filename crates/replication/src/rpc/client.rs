@@ -19,7 +19,7 @@ pub(crate) struct PeerClient {
     pub data: PeerConnection,
     /// For heartbeats, votes and read barriers, which must not wait behind commands.
     pub control: PeerConnection,
-    /// For large commands on their way into the log, which nothing else may wait behind.
+    /// For large commands and backfill on their way into the log, which nothing else may wait behind.
     pub bulk: Arc<PeerConnection>,
     pub staged: OutgoingBatches,
 }

@@ -113,6 +113,8 @@ pub(crate) enum Request {
     /// Asks to keep the entries from `first_index` on for a while. Feature version 4. Answered by
     /// `PinnedBytes`, also while the boot gate is closed.
     PinLog { first_index: u64 },
+    /// Like `Propose`, from feature version 4.
+    ProposeBackfill(CommandBatch),
 }
 
 /// Unverified.

@@ -25,6 +25,7 @@ use crate::log_pins::answer_pin;
 use crate::membership_change::Preparations;
 use crate::peer_table::PeerTable;
 use crate::probe::Prober;
+use crate::proposal_queue::ProposalClass;
 use crate::proposals::ProposalBatcher;
 use crate::read_barrier::ReadBarriers;
 use crate::rpc::large_frames::{decode_large_request, encode_any_frame, is_large_request};
@@ -253,7 +254,7 @@ impl RequestServer {
         match request {
             OperatorRequest::Propose(command) => self
                 .proposals
-                .propose_commands(vec![command])
+                .propose_commands(ProposalClass::Live, vec![command])
                 .await
                 .map(drop),
             OperatorRequest::WaitForBarrier => {

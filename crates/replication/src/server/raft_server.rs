@@ -11,6 +11,7 @@ use crate::error::{CallError, CopyError};
 use crate::failover::FailoverHandle;
 use crate::membership::PublicKey;
 use crate::probe::Prober;
+use crate::proposal_queue::ProposalClass;
 use crate::proposals::ProposalBatcher;
 use crate::rpc::{Append, IncomingBatches, RESPONSE_TIMEOUT, Request, Response};
 use crate::snapshot_transfer::SnapshotInstaller;
@@ -114,7 +115,12 @@ impl RaftServer {
             }
             Request::Propose(batch) => self
                 .proposals
-                .commit_forwarded_batch(raft, batch)
+                .commit_forwarded_batch(raft, ProposalClass::Live, batch)
+                .await
+                .map(Response::Applied),
+            Request::ProposeBackfill(batch) => self
+                .proposals
+                .commit_forwarded_batch(raft, ProposalClass::Backfill, batch)
                 .await
                 .map(Response::Applied),
             Request::ReadIndex => read_barrier::get_local_read_index(raft)

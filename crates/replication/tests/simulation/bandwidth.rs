@@ -29,6 +29,7 @@ const TIME_PER_BYTE: Duration = Duration::from_nanos(80);
 const MAX_WRITE_BYTES: usize = 32 << 10;
 const LARGE_BYTES: usize = 1 << 20;
 const LARGE_COMMAND_COUNT: usize = 90;
+const LONG_ROUND_TRIP: Duration = Duration::from_millis(140);
 
 /// All connections that one host dials share its bandwidth. Commands travel only in that direction.
 struct Uplink {
@@ -372,4 +373,65 @@ fn large_command_commits_with_a_round_trip_of_400_ms() {
 #[test]
 fn large_command_times_out_with_a_round_trip_of_800_ms() {
     assert!(!is_large_command_committed(Duration::from_millis(800)));
+}
+
+/// Calls `call` on the leader in each millisecond for a second, with a round trip of 140 ms between the
+/// replicas, and returns the longest wait in simulated time.
+fn measure_longest_wait(call: impl AsyncFn(&Replica, u64) + Clone + 'static) -> Duration {
+    let directory = tempfile::TempDir::new().unwrap();
+    let longest_wait = Rc::new(Cell::new(None));
+    let client_result = longest_wait.clone();
+    let (mut sim, _) = start_replicas(
+        directory.path(),
+        ReplicaSettings::default(),
+        None,
+        async move |replica, _| {
+            while replica.read_barrier().await.is_err() {}
+            // The failure timeouts settle meanwhile.
+            sleep(Duration::from_secs(5)).await;
+            while replica.watch_status().borrow().leading_term.is_none() {
+                sleep(Duration::from_millis(100)).await;
+            }
+            let waits = (0..1000).map(async |index| {
+                sleep(Duration::from_millis(index)).await;
+                let started_at = Instant::now();
+                tokio::join!(call(replica, 2 * index), call(replica, 2 * index + 1));
+                started_at.elapsed()
+            });
+            client_result.set(futures::future::join_all(waits).await.into_iter().max());
+        },
+    );
+    for [first, second] in [[0, 1], [0, 2], [1, 2]] {
+        sim.set_link_latency(
+            get_node_name(first),
+            get_node_name(second),
+            LONG_ROUND_TRIP / 2,
+        );
+    }
+    while longest_wait.get().is_none() {
+        sim.step().unwrap();
+    }
+    longest_wait.get().unwrap()
+}
+
+#[test]
+fn frequent_commits_take_one_round_trip_each() {
+    let wait = measure_longest_wait(async |replica, id| {
+        replica.propose(build_command(id, 100)).await.unwrap();
+    });
+    assert!(wait < LONG_ROUND_TRIP * 9 / 8, "{wait:?}");
+}
+
+/// The acknowledgements of entries confirm the leader. Those of heartbeats do too, but openraft keeps
+/// one in flight, so on an idle log a barrier takes up to two round trips.
+#[test]
+fn frequent_read_barriers_beside_commits_take_one_round_trip_each() {
+    let wait = measure_longest_wait(async |replica, id| {
+        // Commits continue after the last barrier.
+        match id % 2 == 0 && id < 1500 {
+            true => replica.read_barrier().await.unwrap(),
+            false => drop(replica.propose(build_command(id, 100)).await.unwrap()),
+        }
+    });
+    assert!(wait < LONG_ROUND_TRIP * 9 / 8, "{wait:?}");
 }
