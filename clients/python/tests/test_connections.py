@@ -15,6 +15,7 @@ import trustme
 
 from cluster import TIMEOUT_SECONDS
 from frostproof import Client, _threads
+from frostproof._health import ProbeOutcome
 
 
 @pytest.fixture
@@ -150,7 +151,7 @@ def test_fork_waits_for_the_probes_of_a_finished_call(monkeypatch):
         has_returned.wait()
         time.sleep(1)
         finished_probes.append(index)
-        return True
+        return ProbeOutcome(is_ready=True)
 
     monkeypatch.setattr("frostproof._gateways.Gateways._probe_gateway", probe_slowly)
     with ExitStack() as exit_stack:

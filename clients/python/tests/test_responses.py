@@ -53,6 +53,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
                 self.server.poll_barrier.wait()
             return self.do_POST()
         self.send_response(next(self.server.first_probe_statuses, self.server.readiness_status))
+        self.send_header("frostproof-leader-round-trip-ms", self.server.leader_round_trip_ms)
         self.end_headers()
 
     def do_DELETE(self):
@@ -84,7 +85,7 @@ def start_server():
             # A server that is not ready gets no hedge, so timing does not change the calls.
             server.readiness_status = 503
             server.first_probe_statuses = iter([])
-            server.read_delay_seconds = 0
+            server.read_delay_seconds = server.leader_round_trip_ms = 0
             server.poll_barrier = threading.Barrier(1)
             threading.Thread(target=server.serve_forever, args=[0.01]).start()
             exit_stack.callback(server.shutdown)
@@ -285,6 +286,32 @@ def test_upload_leaves_a_silent_gateway_after_the_hedges_are_spent(start_server,
     with socket.create_server(("127.0.0.1", 0)) as listener:
         silent_server = SimpleNamespace(server_port=listener.getsockname()[1])
         sign_request(silent_server, server, request=LARGE_REQUEST, response_timeout_seconds=2)
+
+
+def test_call_leaves_a_lost_gateway_for_one_that_has_no_leader_yet(start_server):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        silent_server = SimpleNamespace(server_port=listener.getsockname()[1])
+        sign_request(silent_server, start_server(create_signed_response()))
+
+
+def test_retry_after_of_a_503_ends_once_the_gateway_is_ready(start_server):
+    unavailable = 503, {"Retry-After": "3600"}, create_problem(503)
+    servers = [start_server(unavailable, create_signed_response()) for _ in range(2)]
+    for server in servers:
+        server.first_probe_statuses, server.readiness_status = iter([503] * 5), 200
+    sign_request(*servers)
+
+
+def test_calls_go_to_the_gateway_with_the_shortest_path_to_the_leader(start_server):
+    servers = [start_server(*[create_signed_response()] * 1000) for _ in range(2)]
+    servers[0].leader_round_trip_ms = 60_000
+    for server in servers:
+        server.readiness_status = 200
+    urls = [f"http://127.0.0.1:{server.server_port}" for server in servers]
+    with Client(urls, pinned_keys={"group-0": GROUP_KEY.public_key().public_bytes_raw()}) as client:
+        for _ in range(500):
+            client.sign_request(REQUEST)
+    assert len(servers[1].calls) > len(servers[0].calls)
 
 
 def test_authorization_required_is_not_final_before_every_gateway_has_returned_it(start_server):

@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::{
     ClientOptions, Error, Problem, SignRequest,
     connections::Connections,
-    failover::{AttemptOutcome, CallProfile, Failover, MAX_TIMEOUT},
+    failover::{AttemptOutcome, CallProfile, Failover, MAX_TIMEOUT, send_probe},
 };
 
 /// Short, because probes do not detect the loss of a single connection.
@@ -235,16 +235,7 @@ impl Gateways {
         let failover = Failover::new(urls.len(), response_timeout, move |index| {
             let http = probe_connections[index].select_client(0);
             let request = http.get(join_path(&probe_urls[index], ["readyz"]));
-            // A proxy that does not forward this path answers 4xx, which shows only that it is alive.
-            (request.timeout(response_timeout).send())
-                .then(async move |response| match response {
-                    Ok(response) => {
-                        !response.status().is_server_error()
-                            & read_body(response, response_timeout).await.is_ok()
-                    }
-                    Err(_) => false,
-                })
-                .boxed()
+            send_probe(request, response_timeout).boxed()
         });
         Ok(Self {
             connections,

@@ -24,14 +24,15 @@ _MAX_PROBE_INTERVAL_SECONDS = 1.0
 _RANK_REFRESH_INTERVAL_SECONDS = 0.2
 # 100 Mbit/s. A body delays the probes that share its uplink, and costs more to repeat.
 _UPLOAD_BYTES_PER_SECOND = 12.5e6
-# After this much silence a call without a body has timed out. One with a body still has its upload
-# allowance, which is for gateways that answer probes, so it moves on without hedge credit.
-_RESPONSE_TIMEOUTS_UNTIL_LOST = 2
+# A gateway that stays silent this long after a hedge was due is lost, and not only busy. Its calls
+# move on without hedge credit, since that adds no load.
+_LOSS_TIMEOUT_SECONDS = 0.25
 # An upload that fills the uplink makes it drop probes, and a hedge would halve the upload's rate.
-# So each byte beyond this size prolongs the silence that a hedge needs, up to a lost gateway's.
+# So each byte beyond this size prolongs the silence that a hedge needs, up to a limit.
 # That does not apply to a gateway that has been silent since the upload's start.
 _MAX_QUICKLY_HEDGED_BYTES = 256 * 2**10
 _SILENCE_SECONDS_PER_BYTE = 2e-6
+_MAX_SILENT_RESPONSE_TIMEOUT_COUNT = 2
 _MIN_BACKOFF_SECONDS = 0.05
 _MAX_BACKOFF_SECONDS = 2.0
 
@@ -56,6 +57,8 @@ class _Slot:
     response_timeout_seconds: float
     sent_at: float = -math.inf
     retry_at: float = -math.inf
+    first_failure_at: float | None = None
+    """The time of the call's first failure here, until the next attempt here starts."""
     backoff_seconds: float = _MIN_BACKOFF_SECONDS
 
 
@@ -87,6 +90,7 @@ class Execution(Generic[ResultT]):
     def wait_for_attempt(self, deadline: float) -> tuple[int, ResultT | Exception] | None:
         """Return the gateway and the result of the next attempt to end, or `None` at `deadline`."""
         while (now := time.monotonic()) < deadline:
+            next_probe_at = math.inf if self._is_stopped else self._check_failed_gateways(now)
             if self._uploaded_at:
                 wake_at = math.inf if self._is_stopped else self._check_attempts(now)
             elif self._is_stopped:
@@ -94,7 +98,7 @@ class Execution(Generic[ResultT]):
             else:
                 wake_at = self._start_retry(now)
             try:
-                timeout_seconds = max(0, min(wake_at, deadline) - time.monotonic())
+                timeout_seconds = max(0, min(wake_at, next_probe_at, deadline) - time.monotonic())
                 index, result = self._results.get(timeout=timeout_seconds)
             except queue.Empty:
                 continue
@@ -110,17 +114,22 @@ class Execution(Generic[ResultT]):
         return bool(self._uploaded_at)
 
     def handle_failure(self, index: int, retry_after_seconds: float, *, is_timeout: bool) -> None:
+        slot, now = self._slots[index], time.monotonic()
+        # A later time is that of a 429 to another attempt.
+        is_first = slot.backoff_seconds == _MIN_BACKOFF_SECONDS and slot.retry_at <= now
+        if is_first and not is_timeout and len(self._slots) > 1:
+            slot.first_failure_at = now
         self._delay_retry(index, retry_after_seconds)
         self._health.record_failure(index)
         self._is_retry = True
         if is_timeout:
-            self._slots[index].response_timeout_seconds *= 2
+            slot.response_timeout_seconds *= 2
 
     def handle_throttling(self, index: int, retry_after_seconds: float) -> None:
         """Admission limits are those of the cluster, so no other gateway is tried meanwhile."""
         retry_at = self._delay_retry(index, retry_after_seconds)
         for slot in self._slots:
-            slot.retry_at = max(slot.retry_at, retry_at)
+            slot.retry_at, slot.first_failure_at = max(slot.retry_at, retry_at), None
         self._health.record_answer(index)
         self._health.suspend_hedging(retry_at)
 
@@ -139,6 +148,27 @@ class Execution(Generic[ResultT]):
             if slot.retry_at <= now and index not in self._uploaded_at
         ]
 
+    def _get_probe_interval(self, now: float) -> float:
+        age = math.inf if self._profile.is_repeated_poll else now - self._started_at
+        interval = max(age / _PROBES_PER_AGE, _MIN_PROBE_INTERVAL_SECONDS)
+        return min(interval, _MAX_PROBE_INTERVAL_SECONDS)
+
+    def _check_failed_gateways(self, now: float) -> float:
+        """End the delay after a first failure at a ready gateway, and return the next check's time.
+
+        An election is much shorter than `Retry-After`, whose unit is a second.
+        """
+        next_probe_at, interval = math.inf, self._get_probe_interval(now)
+        for index, slot in enumerate(self._slots):
+            if slot.first_failure_at is None:
+                continue
+            if self._health.is_heard_since(index, slot.first_failure_at):
+                slot.retry_at, slot.first_failure_at = min(slot.retry_at, now), None
+            else:
+                self._health.probe_gateways([index], interval / 2)
+                next_probe_at = now + interval
+        return next_probe_at
+
     def _start_retry(self, now: float) -> float:
         """Start an attempt if a gateway may be tried, and return the time of the next step."""
         index = self._health.select_gateway(
@@ -156,18 +186,17 @@ class Execution(Generic[ResultT]):
             return math.inf
         # Earlier attempts in flight have already been found silent.
         index, uploaded_at = next(reversed(self._uploaded_at.items()))
-        age = math.inf if self._profile.is_repeated_poll else now - self._started_at
-        interval = max(age / _PROBES_PER_AGE, _MIN_PROBE_INTERVAL_SECONDS)
-        interval = min(interval, _MAX_PROBE_INTERVAL_SECONDS)
+        interval = self._get_probe_interval(now)
         self._health.probe_gateways([index], interval / 2)
         silent_at = max(self._health.get_silence_deadline(index), uploaded_at)
-        lost_at = (
-            silent_at + _RESPONSE_TIMEOUTS_UNTIL_LOST * self._slots[index].response_timeout_seconds
+        max_silence_seconds = (
+            _MAX_SILENT_RESPONSE_TIMEOUT_COUNT * self._slots[index].response_timeout_seconds
         )
         excess_bytes = max(0, self._profile.body_bytes - _MAX_QUICKLY_HEDGED_BYTES)
         if not self._health.is_heard_since(index, self._slots[index].sent_at):
             excess_bytes = 0
-        hedge_at = min(silent_at + excess_bytes * _SILENCE_SECONDS_PER_BYTE, lost_at)
+        hedge_at = silent_at + min(excess_bytes * _SILENCE_SECONDS_PER_BYTE, max_silence_seconds)
+        lost_at = hedge_at + _LOSS_TIMEOUT_SECONDS
         if now < hedge_at:
             return min(now + interval, hedge_at)
         target = self._health.request_hedge(
@@ -188,6 +217,6 @@ class Execution(Generic[ResultT]):
             else:
                 self._results.put((index, result))
 
-        self._slots[index].sent_at = now
+        self._slots[index].sent_at, self._slots[index].first_failure_at = now, None
         self._uploaded_at[index] = now + self._profile.body_bytes / _UPLOAD_BYTES_PER_SECOND
         self._threads.append(start_thread(run_attempt))

@@ -26,7 +26,7 @@ from ._errors import (
     mark_possibly_stored,
 )
 from ._failover import CallProfile, Execution
-from ._health import Health
+from ._health import Health, ProbeOutcome
 from ._proxies import find_proxy
 from ._responses import Problem, parse_body
 from ._threads import start_thread
@@ -233,17 +233,18 @@ class Gateways:
         failures = [*certificate_failures.values(), *last_failures.values()]
         raise ClientTimeoutError("; ".join(failures) or "no gateway answered")
 
-    def _probe_gateway(self, index: int) -> bool:
+    def _probe_gateway(self, index: int) -> ProbeOutcome:
         url, timeout = f"{self._urls[index]}/readyz", self._response_timeout_seconds
         pool = self._get_state().pool
         try:
             with pool.open_response(index, "GET", url, timeout=timeout) as response:
                 response.read()
         # The latter occurs when the client is closed meanwhile.
-        except (httpx.RequestError, RuntimeError):
-            return False
+        except (httpx.RequestError, RuntimeError) as error:
+            return ProbeOutcome(False, is_timeout=isinstance(error, httpx.TimeoutException))
+        round_trip_ms = _parse_number(response.headers, "Frostproof-Leader-Round-Trip-Ms")
         # A proxy that does not forward this path answers 4xx, which shows only that it is alive.
-        return not response.is_server_error
+        return ProbeOutcome(not response.is_server_error, False, round_trip_ms / 1000)
 
     def _send_call(
         self, call: Call, body: bytes, deadline: float, index: int, response_timeout_seconds: float
@@ -271,9 +272,13 @@ class Gateways:
                 # The library's timeout applies to each read, not to the whole body.
                 if time.monotonic() > deadline:
                     raise httpx.ReadTimeout("the body was incomplete at the deadline")
-        retry_after = response.headers.get("Retry-After", "")
-        retry_after_seconds = float(retry_after) if retry_after.isdecimal() else 0
+        retry_after_seconds = _parse_number(response.headers, "Retry-After")
         return Response(index, response.status_code, retry_after_seconds, bytes(content))
+
+
+def _parse_number(headers: httpx.Headers, name: str) -> float:
+    text = headers.get(name, "")
+    return float(text) if text.isdecimal() else 0
 
 
 def _validate_url(text: str) -> str:

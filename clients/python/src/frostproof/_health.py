@@ -12,13 +12,20 @@ from ._threads import detach_thread, start_thread
 
 # How long a probe may stay unanswered beyond the gateway's round trip.
 _SILENCE_TIMEOUT_SECONDS = 0.06
-# A gateway is slower than another if its round trip exceeds twice the other's by this much.
+# Round trips that differ by less count as equal.
 _ROUND_TRIP_TOLERANCE_SECONDS = 0.015
-# A gateway that was silent once is likely to be again, as under packet loss.
+# A gateway that was briefly silent is likely to be again, as under packet loss.
 _PENALTY_SECONDS = 5
 _CALLS_PER_HEDGE = 20
 _INITIAL_HEDGE_COUNT = 16
 _MAX_SAVED_HEDGE_COUNT = 1024
+
+
+@dataclass(frozen=True)
+class ProbeOutcome:
+    is_ready: bool
+    is_timeout: bool = False
+    leader_round_trip_seconds: float = 0
 
 
 @dataclass
@@ -29,35 +36,58 @@ class _Gateway:
     probed_at: float = -math.inf
     is_probe_in_flight: bool = False
     is_unready: bool = False
+    last_probe: ProbeOutcome = ProbeOutcome(is_ready=False)
+    reported_unready_at: float = -math.inf
     penalized_until: float = -math.inf
     failed_at: float = -math.inf
     """The last failure of a call. A gateway can be ready and fail every call."""
     round_trips: deque[float] = field(default_factory=lambda: deque([math.inf], maxlen=2))
     """Of the last two probes, since one may have included a handshake."""
 
+    def get_round_trip(self) -> float:
+        return min(self.round_trips)
+
+    def get_call_round_trip(self) -> float:
+        """Return the round trip of a call, which the gateway relays to the leader."""
+        return self.get_round_trip() + self.last_probe.leader_round_trip_seconds
+
 
 class Health:
     """Safe to share between threads. Times are those of `time.monotonic`."""
 
-    def __init__(self, gateway_count: int, probe: Callable[[int], bool]) -> None:
+    def __init__(self, gateway_count: int, probe: Callable[[int], ProbeOutcome]) -> None:
         self._gateways = [_Gateway() for _ in range(gateway_count)]
         self._probe = probe
         self._lock = threading.RLock()
         self._hedge_credit = _INITIAL_HEDGE_COUNT * _CALLS_PER_HEDGE
         self._throttled_until = -math.inf
 
-    def _get_slow_round_trip(self) -> float:
-        round_trips = (min(entry.round_trips) for entry in self._gateways if not entry.is_unready)
-        return 2 * min(round_trips, default=math.inf) + _ROUND_TRIP_TOLERANCE_SECONDS
+    def _get_round_trip_limit(self, get_round_trip: Callable[[_Gateway], float]) -> float:
+        """Return the longest value of `get_round_trip` that counts as equal to the best."""
+        working = (entry for index, entry in enumerate(self._gateways) if not self._is_down(index))
+        best = min(map(get_round_trip, working), default=math.inf)
+        return best * 1.125 + _ROUND_TRIP_TOLERANCE_SECONDS
+
+    def _get_probe_timeout(self, index: int) -> float:
+        ready = (entry for entry in self._gateways if not entry.is_unready)
+        best = min(map(_Gateway.get_round_trip, ready), default=math.inf)
+        timeouts = [
+            self._gateways[index].get_round_trip() + _SILENCE_TIMEOUT_SECONDS,
+            2 * best + _ROUND_TRIP_TOLERANCE_SECONDS,
+        ]
+        return next(filter(math.isfinite, timeouts), _SILENCE_TIMEOUT_SECONDS)
+
+    def _is_unreachable(self, index: int) -> bool:
+        """A gateway that reports a failure may still hold a call until it has a leader."""
+        gateway = self._gateways[index]
+        overdue_at = max(gateway.probed_at, gateway.silent_since) + self._get_probe_timeout(index)
+        is_overdue = gateway.is_probe_in_flight and overdue_at <= time.monotonic()
+        return is_overdue or (gateway.last_probe.is_timeout and gateway.silent_since < math.inf)
 
     def get_silence_deadline(self, index: int) -> float:
         """Return the time from which the gateway counts as silent, unless it is heard before."""
         with self._lock:
-            gateway = self._gateways[index]
-            round_trip = min(gateway.round_trips)
-            timeouts = [round_trip + _SILENCE_TIMEOUT_SECONDS, self._get_slow_round_trip()]
-            timeout_seconds = next(filter(math.isfinite, timeouts), _SILENCE_TIMEOUT_SECONDS)
-            return gateway.silent_since + timeout_seconds
+            return self._gateways[index].silent_since + self._get_probe_timeout(index)
 
     def is_heard_since(self, index: int, monotonic_time: float) -> bool:
         return self._gateways[index].heard_at > monotonic_time
@@ -83,17 +113,22 @@ class Health:
             gateway = self._gateways[index]
             if self._is_down(index):
                 # The one whose last failure is oldest comes first.
-                return (True, rejection_counts.get(index, 0), gateway.penalized_until)
+                rejection_count = rejection_counts.get(index, 0)
+                return (True, self._is_unreachable(index), rejection_count, gateway.penalized_until)
             return (
                 False,
                 rejection_counts.get(index, 0),
                 gateway.failed_at if is_retry else 0,
                 math.isinf(gateway.heard_at),
                 gateway.penalized_until > time.monotonic(),
-                self._get_slow_round_trip() < min(gateway.round_trips) < math.inf,
+                slow_call_round_trip < gateway.get_call_round_trip() < math.inf,
+                # The leader's placement follows the gateways at which calls arrive.
+                slow_round_trip < gateway.get_round_trip() < math.inf,
             )
 
         with self._lock:
+            slow_round_trip = self._get_round_trip_limit(_Gateway.get_round_trip)
+            slow_call_round_trip = self._get_round_trip_limit(_Gateway.get_call_round_trip)
             return min(candidates, key=compute_rank, default=None)
 
     def request_hedge(
@@ -104,18 +139,26 @@ class Health:
         *,
         is_lost: bool,
     ) -> int | None:
-        """Return a candidate that worked while `silent_index` did not, or else probe for one."""
+        """Return a candidate that worked while `silent_index` did not, or else probe for one.
+
+        The calls of a lost gateway also go to one that has only answered, since that holds them
+        during an election.
+        """
         with self._lock:
             cost = 0 if is_lost else _CALLS_PER_HEDGE
-            if self._hedge_credit < cost or time.monotonic() < self._throttled_until:
+            is_throttled = time.monotonic() < self._throttled_until
+            if not is_lost and (self._hedge_credit < cost or is_throttled):
                 return None
             silent_since = self._gateways[silent_index].silent_since
-            working = (
-                index
-                for index in candidates
-                if self._gateways[index].heard_at > silent_since and not self._is_down(index)
-            )
-            target = self.select_gateway(working, {})
+            accepts_unready = is_lost and self._is_unreachable(silent_index)
+
+            def is_target(index: int) -> bool:
+                gateway = self._gateways[index]
+                if self._is_down(index):
+                    return accepts_unready and gateway.reported_unready_at > silent_since
+                return gateway.heard_at > silent_since
+
+            target = self.select_gateway(filter(is_target, candidates), {})
             if target is None:
                 self.probe_gateways(candidates, probe_interval_seconds)
             else:
@@ -134,7 +177,8 @@ class Health:
     def record_answer(self, index: int) -> None:
         with self._lock:
             gateway, now = self._gateways[index], time.monotonic()
-            if self.get_silence_deadline(index) <= now and math.isfinite(gateway.heard_at):
+            was_outage = gateway.last_probe.is_timeout or math.isinf(gateway.heard_at)
+            if self._is_unreachable(index) and not was_outage:
                 gateway.penalized_until = now + _PENALTY_SECONDS
             gateway.heard_at, gateway.silent_since = now, math.inf
 
@@ -168,10 +212,13 @@ class Health:
                     gateway.silent_since = min(gateway.silent_since, now)
 
     def _run_probe(self, index: int) -> None:
-        is_ready = self._probe(index)
+        outcome = self._probe(index)
         with self._lock:
             gateway = self._gateways[index]
-            if is_ready:
+            if outcome.is_ready:
                 self.record_answer(index)
                 gateway.round_trips.append(time.monotonic() - gateway.probed_at)
-            gateway.is_probe_in_flight, gateway.is_unready = False, not is_ready
+            elif not outcome.is_timeout:
+                gateway.reported_unready_at = time.monotonic()
+            gateway.is_probe_in_flight, gateway.is_unready = False, not outcome.is_ready
+            gateway.last_probe = outcome

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::ProbeOutcome;
+
 /// How long a probe may stay unanswered beyond the gateway's round trip. It exceeds the scheduling
 /// delays of a busy machine.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(60);
-/// A gateway is slower than another if its round trip exceeds twice the other's by this much.
+/// Round trips that differ by less count as equal.
 const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(15);
-/// A gateway that was silent once is likely to be again, as under packet loss.
+/// A gateway that was briefly silent is likely to be again, as under packet loss.
 const PENALTY_DURATION: Duration = Duration::from_secs(5);
 const CALLS_PER_HEDGE: u32 = 20;
 /// Lets the concurrent calls of one batch pass two silent gateways.
@@ -27,16 +29,27 @@ struct Gateway {
     is_probe_in_flight: bool,
     /// Set by a failed probe or call, and cleared by a successful probe.
     is_unready: bool,
+    /// Its last probe ended without an answer. A gateway that reports a failure may still hold a call
+    /// until it has a leader, and otherwise fails it at once.
+    has_probe_timed_out: bool,
+    reported_unready_at: Option<Instant>,
     penalized_until: Option<Instant>,
     /// The last failure of a call. A gateway can be ready and fail every call, as with a full disk.
     failed_at: Option<Instant>,
     /// Of the last two probes, since one may have included a handshake.
     round_trips: [Option<Duration>; 2],
+    /// As the gateway last reported it.
+    leader_round_trip: Duration,
 }
 
 impl Gateway {
     fn get_round_trip(&self) -> Option<Duration> {
         self.round_trips.into_iter().flatten().min()
+    }
+
+    /// Returns the round trip of a call, which the gateway relays to the leader.
+    fn get_call_round_trip(&self) -> Option<Duration> {
+        Some(self.get_round_trip()? + self.leader_round_trip)
     }
 
     fn is_penalized(&self, now: Instant) -> bool {
@@ -60,20 +73,38 @@ impl Health {
         }
     }
 
-    fn get_slow_round_trip(&self) -> Option<Duration> {
+    /// Returns the longest value of `get_round_trip` that counts as equal to the best.
+    fn get_round_trip_limit(
+        &self,
+        get_round_trip: fn(&Gateway) -> Option<Duration>,
+        now: Instant,
+    ) -> Option<Duration> {
+        let working = (0..self.gateways.len()).filter(|&index| !self.is_down(index, now));
+        let best = (working.filter_map(|index| get_round_trip(&self.gateways[index]))).min()?;
+        Some(best + best / 8 + ROUND_TRIP_TOLERANCE)
+    }
+
+    fn get_probe_timeout(&self, index: usize) -> Duration {
+        if let Some(round_trip) = self.gateways[index].get_round_trip() {
+            return round_trip + SILENCE_TIMEOUT;
+        }
         let ready = self.gateways.iter().filter(|gateway| !gateway.is_unready);
-        let best = ready.filter_map(Gateway::get_round_trip).min()?;
-        Some(2 * best + ROUND_TRIP_TOLERANCE)
+        let best = ready.filter_map(Gateway::get_round_trip).min();
+        best.map_or(SILENCE_TIMEOUT, |best| 2 * best + ROUND_TRIP_TOLERANCE)
+    }
+
+    fn is_unreachable(&self, index: usize, now: Instant) -> bool {
+        let gateway = &self.gateways[index];
+        let unanswered_since = gateway.probed_at.max(gateway.silent_since);
+        let is_overdue = gateway.is_probe_in_flight
+            && gateway.silent_since.is_some()
+            && unanswered_since.is_some_and(|time| time + self.get_probe_timeout(index) <= now);
+        gateway.has_probe_timed_out || is_overdue
     }
 
     /// Returns the time from which the gateway counts as silent, unless it is heard before.
     pub fn get_silence_deadline(&self, index: usize) -> Option<Instant> {
-        let gateway = &self.gateways[index];
-        let timeout = match gateway.get_round_trip() {
-            Some(round_trip) => round_trip + SILENCE_TIMEOUT,
-            None => self.get_slow_round_trip().unwrap_or(SILENCE_TIMEOUT),
-        };
-        Some(gateway.silent_since? + timeout)
+        Some(self.gateways[index].silent_since? + self.get_probe_timeout(index))
     }
 
     fn is_down(&self, index: usize, now: Instant) -> bool {
@@ -94,14 +125,18 @@ impl Health {
         // When a majority stalls, the cause is the load or this client, and the rest cannot take over.
         let penalized = (self.gateways.iter()).filter(|gateway| gateway.is_penalized(now));
         let are_penalties_applied = 2 * penalized.count() <= self.gateways.len();
-        let slow_round_trip = self.get_slow_round_trip();
+        let slow_round_trip = self.get_round_trip_limit(Gateway::get_round_trip, now);
+        let slow_call_round_trip = self.get_round_trip_limit(Gateway::get_call_round_trip, now);
         candidates.min_by_key(|&index| {
             let gateway = &self.gateways[index];
             (
+                self.is_unreachable(index, now),
                 // Of those that are down, the one whose last failure is oldest comes first.
                 self.is_down(index, now).then_some(gateway.penalized_until),
                 gateway.heard_at.is_none(),
                 are_penalties_applied && gateway.is_penalized(now),
+                gateway.get_call_round_trip() > slow_call_round_trip,
+                // The leader's placement follows the gateways at which calls arrive.
                 gateway.get_round_trip() > slow_round_trip,
                 gateway.call_count,
             )
@@ -118,6 +153,7 @@ impl Health {
     ) -> Option<usize> {
         let get_rank = |&index: &usize| {
             (
+                self.is_unreachable(index, now),
                 self.is_down(index, now),
                 get_rejection_count(index),
                 self.gateways[index].failed_at,
@@ -134,18 +170,25 @@ impl Health {
             .any(|index| !self.is_down(index, now) && !self.is_penalized(index, now))
     }
 
-    /// Selects a candidate that is known to have worked while `silent_index` did not.
+    /// Selects a candidate that is known to have worked while `silent_index` did not. The calls of a
+    /// lost gateway also go to one that has only answered, since that holds them during an election.
     pub fn select_hedge_target(
         &self,
         silent_index: usize,
+        is_lost: bool,
         candidates: impl Iterator<Item = usize>,
         now: Instant,
     ) -> Option<usize> {
         let silent_since = self.gateways[silent_index].silent_since?;
-        let is_working = |&index: &usize| {
-            self.gateways[index].heard_at > Some(silent_since) && !self.is_down(index, now)
+        let accepts_unready = is_lost && self.is_unreachable(silent_index, now);
+        let is_target = |&index: &usize| {
+            let gateway = &self.gateways[index];
+            match self.is_down(index, now) {
+                true => accepts_unready && gateway.reported_unready_at > Some(silent_since),
+                false => gateway.heard_at > Some(silent_since),
+            }
         };
-        self.select_gateway(candidates.filter(is_working), now)
+        self.select_gateway(candidates.filter(is_target), now)
     }
 
     pub fn has_hedge_credit(&self) -> bool {
@@ -177,9 +220,10 @@ impl Health {
     }
 
     pub fn record_answer(&mut self, index: usize, now: Instant) {
-        let was_silent = (self.get_silence_deadline(index)).is_some_and(|deadline| deadline <= now);
+        let was_unreachable = self.is_unreachable(index, now);
         let gateway = &mut self.gateways[index];
-        if was_silent && gateway.heard_at.is_some() {
+        let was_outage = std::mem::take(&mut gateway.has_probe_timed_out);
+        if was_unreachable && !was_outage && gateway.heard_at.is_some() {
             gateway.penalized_until = Some(now + PENALTY_DURATION);
         }
         (gateway.heard_at, gateway.silent_since) = (Some(now), None);
@@ -215,13 +259,19 @@ impl Health {
         true
     }
 
-    pub fn finish_probe(&mut self, index: usize, is_ready: bool, now: Instant) {
+    pub fn finish_probe(&mut self, index: usize, outcome: ProbeOutcome, now: Instant) {
+        let is_ready = matches!(outcome, ProbeOutcome::Ready { .. });
         if is_ready {
             self.record_answer(index, now);
         }
         let gateway = &mut self.gateways[index];
         (gateway.is_probe_in_flight, gateway.is_unready) = (false, !is_ready);
-        if is_ready {
+        gateway.has_probe_timed_out = outcome == ProbeOutcome::TimedOut;
+        if outcome == ProbeOutcome::Unready {
+            gateway.reported_unready_at = Some(now);
+        }
+        if let ProbeOutcome::Ready { leader_round_trip } = outcome {
+            gateway.leader_round_trip = leader_round_trip;
             let round_trip = gateway.probed_at.map(|time| now - time);
             gateway.round_trips = [round_trip, gateway.round_trips[0]];
         }
@@ -234,7 +284,9 @@ mod tests {
 
     fn probe_gateway(health: &mut Health, index: usize, start: Instant, round_trip_ms: u64) {
         assert!(health.start_probe(index, Duration::ZERO, start));
-        health.finish_probe(index, true, start + Duration::from_millis(round_trip_ms));
+        let leader_round_trip = health.gateways[index].leader_round_trip;
+        let outcome = ProbeOutcome::Ready { leader_round_trip };
+        health.finish_probe(index, outcome, start + Duration::from_millis(round_trip_ms));
     }
 
     fn create_health(round_trips_ms: [u64; 3]) -> (Health, Instant) {
@@ -254,6 +306,49 @@ mod tests {
             index
         });
         assert_eq!(selections, [1, 2, 1, 2]);
+    }
+
+    #[test]
+    fn calls_take_the_shortest_path_to_the_leader_and_then_the_nearest_gateway() {
+        for (round_trips_ms, leader_round_trips_ms, expected_index) in [
+            ([60, 140, 90], [140, 90, 0], 2),
+            ([90, 60, 1], [0, 140, 90], 2),
+            ([1, 90, 60], [250, 0, 140], 1),
+        ] {
+            let (mut health, now) = create_health(round_trips_ms);
+            for (gateway, round_trip_ms) in health.gateways.iter_mut().zip(leader_round_trips_ms) {
+                gateway.leader_round_trip = Duration::from_millis(round_trip_ms);
+            }
+            health.start_call(expected_index);
+            assert_eq!(health.select_gateway(0..3, now), Some(expected_index));
+        }
+    }
+
+    #[test]
+    fn gateway_without_a_leader_is_preferred_to_a_silent_one_and_gets_no_penalty() {
+        let (mut health, start) = create_health([1, 1, 90]);
+        for index in 0..3 {
+            assert!(health.start_probe(index, Duration::ZERO, start));
+        }
+        health.record_failure(2, start);
+        health.finish_probe(1, ProbeOutcome::Unready, start);
+        health.finish_probe(2, ProbeOutcome::Unready, start);
+        let now = start + Duration::from_millis(500);
+        assert_eq!(health.select_gateway([0, 2].into_iter(), now), Some(2));
+        assert_eq!(health.select_retry_gateway(0..3, |_| 0, now), Some(1));
+        probe_gateway(&mut health, 1, now, 1);
+        assert!(!health.is_penalized(1, now));
+    }
+
+    #[test]
+    fn gateway_gets_calls_at_once_after_an_outage() {
+        let (mut health, start) = create_health([1, 90, 90]);
+        assert!(health.start_probe(0, Duration::ZERO, start));
+        let now = start + Duration::from_secs(3);
+        health.finish_probe(0, ProbeOutcome::TimedOut, now);
+        assert_eq!(health.select_gateway(0..3, now), Some(1));
+        probe_gateway(&mut health, 0, now, 1);
+        assert_eq!(health.select_gateway(0..3, now), Some(0));
     }
 
     #[test]

@@ -5,6 +5,7 @@
 //! and the first answer counts.
 
 mod health;
+mod probe;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +21,7 @@ use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::time::{Instant, sleep_until};
 
 use health::Health;
+pub use probe::{ProbeOutcome, send_probe};
 
 /// How long a gateway may take beyond a long poll before its attempt is abandoned.
 pub const DEFAULT_RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -34,14 +36,15 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const RANK_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 /// At 100 Mbit/s. A body delays the probes that share its uplink, and costs more to repeat.
 const UPLOAD_TIME_PER_BYTE: Duration = Duration::from_nanos(80);
-/// After this much silence a call without a body has timed out. One with a body still has its upload
-/// allowance, which is for gateways that answer probes, so it moves on without hedge credit.
-const RESPONSE_TIMEOUTS_UNTIL_LOST: u32 = 2;
+/// A gateway that stays silent this long after a hedge was due is lost, and not only busy. Its calls
+/// move on without hedge credit, since that adds no load.
+const LOSS_TIMEOUT: Duration = Duration::from_millis(250);
 /// An upload that fills the uplink makes it drop probes, and a hedge would halve the upload's rate.
-/// So each byte beyond this size prolongs the silence that a hedge needs, up to a lost gateway's.
+/// So each byte beyond this size prolongs the silence that a hedge needs, up to a limit.
 /// That does not apply to a gateway that has been silent since the upload's start.
 const MAX_QUICKLY_HEDGED_BYTES: usize = 256 << 10;
 const SILENCE_PER_BYTE: Duration = Duration::from_micros(2);
+const MAX_SILENT_RESPONSE_TIMEOUT_COUNT: u32 = 2;
 const MIN_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
@@ -67,12 +70,13 @@ pub enum AttemptOutcome<T> {
     Rejected,
     /// A 429. Admission limits are those of the cluster, so no gateway is tried for this long.
     Throttled(Duration),
-    /// A connection error or a 5xx. This gateway is not tried again for at least this long.
+    /// A connection error or a 5xx. This gateway is not tried again for this long, except once in a
+    /// call, after it has reported that it is ready.
     Unavailable(Duration),
     TimedOut,
 }
 
-type Probe = dyn Fn(usize) -> BoxFuture<'static, bool> + Send + Sync;
+type Probe = dyn Fn(usize) -> BoxFuture<'static, ProbeOutcome> + Send + Sync;
 
 /// Shared by all calls of a client. It runs no task while no call does, except for probes in flight.
 pub struct Failover {
@@ -88,6 +92,8 @@ pub struct Failover {
 struct Slot {
     sent_at: Option<Instant>,
     retry_at: Instant,
+    /// The time of the call's first failure here, until the next attempt here starts.
+    first_failure_at: Option<Instant>,
     backoff: Duration,
     response_timeout: Duration,
     rejection_count: usize,
@@ -106,11 +112,11 @@ fn lock_health(health: &Mutex<Health>) -> MutexGuard<'_, Health> {
 }
 
 impl Failover {
-    /// `probe` returns, within a timeout of its own, whether the gateway with that index is ready.
+    /// `probe` returns, within a timeout of its own, the state of the gateway with that index.
     pub fn new(
         gateway_count: usize,
         response_timeout: Duration,
-        probe: impl Fn(usize) -> BoxFuture<'static, bool> + Send + Sync + 'static,
+        probe: impl Fn(usize) -> BoxFuture<'static, ProbeOutcome> + Send + Sync + 'static,
     ) -> Self {
         Self {
             health: Arc::new(Mutex::new(Health::new(gateway_count))),
@@ -165,6 +171,7 @@ impl Failover {
         let slot = Slot {
             sent_at: None,
             retry_at: started_at,
+            first_failure_at: None,
             backoff: MIN_BACKOFF,
             response_timeout: self.response_timeout,
             rejection_count: 0,
@@ -183,6 +190,7 @@ impl Failover {
         let mut attempts = FuturesUnordered::new();
         loop {
             let now = Instant::now();
+            call.check_failed_gateways(now);
             let next_index = match attempts.is_empty() {
                 true if call.profile.is_retry => lock_health(&self.health).select_retry_gateway(
                     call.list_candidates(now),
@@ -194,6 +202,7 @@ impl Failover {
             };
             if let Some(index) = next_index {
                 call.slots[index].sent_at = Some(now);
+                call.slots[index].first_failure_at = None;
                 lock_health(&self.health).start_call(index);
                 let guard =
                     scopeguard::guard((), move |()| lock_health(&self.health).finish_call(index));
@@ -232,10 +241,10 @@ impl Failover {
         for index in due_indexes {
             let (health, probe) = (self.health.clone(), (self.probe)(index));
             // The guard also ends a probe whose runtime shuts down.
-            let mut is_ready = scopeguard::guard(false, move |is_ready| {
-                lock_health(&health).finish_probe(index, is_ready, Instant::now());
+            let mut outcome = scopeguard::guard(ProbeOutcome::Unready, move |outcome| {
+                lock_health(&health).finish_probe(index, outcome, Instant::now());
             });
-            tokio::spawn(async move { *is_ready = probe.await });
+            tokio::spawn(async move { *outcome = probe.await });
         }
     }
 }
@@ -276,13 +285,16 @@ impl Execution<'_> {
         uploaded_at: Instant,
     ) -> Option<(Instant, Instant)> {
         let silent_at = health.get_silence_deadline(index)?.max(uploaded_at);
-        let lost_at = silent_at + RESPONSE_TIMEOUTS_UNTIL_LOST * self.slots[index].response_timeout;
-        if !health.is_heard_since(index, self.slots[index].sent_at?) {
-            return Some((silent_at, lost_at));
-        }
-        let excess_bytes = (self.profile.body_bytes).saturating_sub(MAX_QUICKLY_HEDGED_BYTES);
-        let hedge_at = silent_at + SILENCE_PER_BYTE.mul_f64(excess_bytes as f64);
-        Some((hedge_at.min(lost_at), lost_at))
+        let excess_bytes = match health.is_heard_since(index, self.slots[index].sent_at?) {
+            true => (self.profile.body_bytes).saturating_sub(MAX_QUICKLY_HEDGED_BYTES),
+            false => 0,
+        };
+        let max_silence = MAX_SILENT_RESPONSE_TIMEOUT_COUNT * self.slots[index].response_timeout;
+        let hedge_at = silent_at
+            + SILENCE_PER_BYTE
+                .mul_f64(excess_bytes as f64)
+                .min(max_silence);
+        Some((hedge_at, hedge_at + LOSS_TIMEOUT))
     }
 
     fn get_probe_interval(&self, now: Instant) -> Duration {
@@ -290,6 +302,22 @@ impl Execution<'_> {
             true => MAX_PROBE_INTERVAL,
             false => ((now - self.started_at) / PROBES_PER_AGE)
                 .clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL),
+        }
+    }
+
+    /// Ends the delay after a first failure once that gateway is ready. An election is much shorter
+    /// than `Retry-After`, whose unit is a second.
+    fn check_failed_gateways(&mut self, now: Instant) {
+        let probe_interval = self.get_probe_interval(now);
+        for (index, slot) in self.slots.iter_mut().enumerate() {
+            let Some(failed_at) = slot.first_failure_at else {
+                continue;
+            };
+            if lock_health(&self.failover.health).is_heard_since(index, failed_at) {
+                (slot.retry_at, slot.first_failure_at) = (slot.retry_at.min(now), None);
+            } else {
+                self.failover.probe_gateways([index], probe_interval / 2);
+            }
         }
     }
 
@@ -302,16 +330,18 @@ impl Execution<'_> {
         }
         let mut health = lock_health(&failover.health);
         let (hedge_at, lost_at) = self.get_hedge_times(&health, index, uploaded_at)?;
-        let is_lost = now >= lost_at;
-        if now < hedge_at || health.is_throttled(now) || !(is_lost || health.has_hedge_credit()) {
+        let may_hedge = health.has_hedge_credit() && !health.is_throttled(now);
+        if now < if may_hedge { hedge_at } else { lost_at } {
             return None;
         }
-        let Some(target) = health.select_hedge_target(index, self.list_candidates(now), now) else {
+        let candidates = self.list_candidates(now);
+        let Some(target) = health.select_hedge_target(index, now >= lost_at, candidates, now)
+        else {
             drop(health);
             failover.probe_gateways(self.list_candidates(now), interval / 2);
             return None;
         };
-        if health.has_hedge_credit() {
+        if may_hedge {
             health.charge_hedge();
             failover.hedge_count.fetch_add(1, Ordering::Relaxed);
         }
@@ -321,7 +351,9 @@ impl Execution<'_> {
     fn get_next_timeout(&self, now: Instant) -> Instant {
         if self.slots.iter().all(|slot| slot.sent_at.is_none()) {
             let retry_times = self.slots.iter().map(|slot| slot.retry_at);
-            return retry_times.min().unwrap_or(now + MAX_TIMEOUT);
+            let is_probing = (self.slots.iter()).any(|slot| slot.first_failure_at.is_some());
+            let next_probe_at = is_probing.then(|| now + self.get_probe_interval(now));
+            return (retry_times.chain(next_probe_at).min()).unwrap_or(now + MAX_TIMEOUT);
         }
         let Some((index, uploaded_at)) = self.get_watched_attempt() else {
             return now + MAX_TIMEOUT;
@@ -356,12 +388,16 @@ impl Execution<'_> {
                 slot.delay_retry(now + retry_after.min(MAX_TIMEOUT));
                 let retry_at = slot.retry_at;
                 for slot in &mut self.slots {
-                    slot.retry_at = slot.retry_at.max(retry_at);
+                    (slot.retry_at, slot.first_failure_at) = (slot.retry_at.max(retry_at), None);
                 }
                 health.record_answer(index, now);
                 health.suspend_hedging(retry_at);
             }
             AttemptOutcome::Unavailable(retry_after) => {
+                // A later time is that of a 429 to another attempt.
+                let is_first = slot.backoff == MIN_BACKOFF && slot.retry_at <= now;
+                slot.first_failure_at =
+                    (is_first && self.failover.gateway_count > 1).then_some(now);
                 slot.delay_retry(slot.retry_at.max(now + retry_after.min(MAX_TIMEOUT)));
                 health.record_failure(index, now);
                 self.profile.is_retry = true;

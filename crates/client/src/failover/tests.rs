@@ -20,6 +20,8 @@ enum State {
     Silent,
     /// Answers probes with 503, and holds calls.
     Leaderless,
+    /// Answers probes and calls with 503.
+    Unavailable,
     Throttling,
 }
 
@@ -41,8 +43,14 @@ impl Cluster {
                 State::Silent => DEFAULT_RESPONSE_TIMEOUT,
                 _ => ROUND_TRIP,
             };
-            let is_ready = matches!(state, State::Working | State::Throttling);
-            sleep(delay).map(move |()| is_ready).boxed()
+            let outcome = match state {
+                State::Working | State::Throttling => ProbeOutcome::Ready {
+                    leader_round_trip: Duration::ZERO,
+                },
+                State::Leaderless | State::Unavailable => ProbeOutcome::Unready,
+                State::Silent => ProbeOutcome::TimedOut,
+            };
+            sleep(delay).map(move |()| outcome).boxed()
         });
         Self {
             states,
@@ -67,6 +75,16 @@ impl Cluster {
             if get_state(index) == State::Throttling {
                 return AttemptOutcome::Throttled(Duration::from_secs(10));
             }
+            if get_state(index) == State::Unavailable {
+                sleep(ROUND_TRIP).await;
+                return AttemptOutcome::Unavailable(Duration::from_secs(1));
+            }
+            let _ = tokio::time::timeout(response_timeout, async {
+                while get_state(index) == State::Leaderless {
+                    sleep(Duration::from_millis(1)).await;
+                }
+            })
+            .await;
             sleep(duration).await;
             if get_state(index) == State::Working {
                 return AttemptOutcome::Final(());
@@ -111,6 +129,49 @@ async fn new_client_that_starts_during_an_election_leaves_the_lost_leader() {
     let elect = sleep(Duration::from_millis(10)).map(|()| cluster.set_states(1..5, State::Working));
     let (added_wait_ms, ()) = tokio::join!(cluster.measure_added_wait_ms(SUBMISSION), elect);
     assert!(added_wait_ms < 90, "{added_wait_ms}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_follow_an_election_whatever_the_survivors_answered_meanwhile() {
+    for state in [State::Leaderless, State::Unavailable] {
+        for (is_warm, call_count) in [(false, 1), (false, 200), (true, 1), (true, 200)] {
+            let cluster = match is_warm {
+                true => Cluster::create_warm().await,
+                false => Cluster::new(),
+            };
+            cluster.set_states(0..2, State::Silent);
+            cluster.set_states(2..5, state);
+            let elect = sleep(Duration::from_millis(400))
+                .map(|()| cluster.set_states(2..5, State::Working));
+            let calls = (0..call_count).map(async |index| {
+                sleep(Duration::from_millis(index)).await;
+                cluster.measure_added_wait_ms(SUBMISSION).await
+            });
+            let (added_waits_ms, ()) = tokio::join!(join_all(calls), elect);
+            let longest_ms = added_waits_ms.into_iter().max().unwrap();
+            // A survivor that holds the call needs no probe after the election.
+            let limit_ms = if state == State::Leaderless { 402 } else { 480 };
+            assert!(
+                longest_ms <= limit_ms,
+                "{is_warm}, {call_count}: {longest_ms}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ready_gateway_that_fails_every_call_gets_one_early_retry() {
+    let cluster = Cluster::create_warm().await;
+    let attempt_count = AtomicU64::new(0);
+    let send = async |_, _| {
+        attempt_count.fetch_add(1, Ordering::Relaxed);
+        AttemptOutcome::<()>::Unavailable(Duration::from_secs(10))
+    };
+    let call = cluster.failover.execute(SUBMISSION, &send);
+    tokio::time::timeout(Duration::from_secs(9), call)
+        .await
+        .unwrap_err();
+    assert_eq!(attempt_count.into_inner(), 2 * 5);
 }
 
 #[tokio::test(start_paused = true)]
@@ -168,7 +229,7 @@ async fn no_hedge_while_every_gateway_is_silent() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_hedge_until_retry_after_has_passed() {
+async fn only_a_lost_gateway_is_left_until_retry_after_has_passed() {
     let cluster = Cluster::create_warm().await;
     cluster.set_states(0..1, State::Throttling);
     assert!(
@@ -178,7 +239,8 @@ async fn no_hedge_until_retry_after_has_passed() {
             .is_none()
     );
     cluster.set_states(0..1, State::Silent);
-    cluster.execute_call(SUBMISSION, SIGNING_TIME).await;
+    let added_wait_ms = cluster.measure_added_wait_ms(SUBMISSION).await;
+    assert!((310..400).contains(&added_wait_ms), "{added_wait_ms}");
     assert_eq!(cluster.failover.get_hedge_count(), 0);
 }
 

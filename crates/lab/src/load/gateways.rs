@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use frostproof_client::{
-    failover::{AttemptOutcome, CallProfile, Failover},
+    failover::{AttemptOutcome, CallProfile, Failover, send_probe},
     parse_retry_after,
 };
 use futures::FutureExt;
@@ -96,10 +96,7 @@ impl GatewayPool {
         let failover = Failover::new(urls.len(), response_timeout, move |index| {
             let gateway = &probed_gateways[index];
             let request = (gateway.get_client(0)).get(format!("{}/readyz", gateway.url));
-            let response = request.timeout(response_timeout).send();
-            async { response.await?.error_for_status()?.bytes().await }
-                .map(|body| body.is_ok())
-                .boxed()
+            send_probe(request, response_timeout).boxed()
         });
         Self {
             gateways,

@@ -1,0 +1,46 @@
+//! The call to `/readyz`.
+
+use std::time::Duration;
+
+use reqwest::{RequestBuilder, Response};
+
+const LEADER_ROUND_TRIP_HEADER: &str = "frostproof-leader-round-trip-ms";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProbeOutcome {
+    Ready {
+        /// Zero at the leader, and if the gateway does not report it.
+        leader_round_trip: Duration,
+    },
+    /// A 5xx or a connection error.
+    Unready,
+    TimedOut,
+}
+
+pub async fn send_probe(request: RequestBuilder, timeout: Duration) -> ProbeOutcome {
+    match read_outcome(request.timeout(timeout)).await {
+        Ok(outcome) => outcome,
+        Err(error) if error.is_timeout() => ProbeOutcome::TimedOut,
+        Err(_) => ProbeOutcome::Unready,
+    }
+}
+
+async fn read_outcome(request: RequestBuilder) -> reqwest::Result<ProbeOutcome> {
+    let mut response = request.send().await?;
+    // An unread body would close the connection.
+    while response.chunk().await?.is_some() {}
+    // A proxy that does not forward this path answers 4xx, which shows only that it is alive.
+    Ok(match response.status().is_server_error() {
+        true => ProbeOutcome::Unready,
+        false => ProbeOutcome::Ready {
+            leader_round_trip: parse_leader_round_trip(&response).unwrap_or_default(),
+        },
+    })
+}
+
+fn parse_leader_round_trip(response: &Response) -> Option<Duration> {
+    let text = response.headers().get(LEADER_ROUND_TRIP_HEADER)?.to_str();
+    Some(Duration::from_millis(
+        text.ok()?.parse::<u32>().ok()?.into(),
+    ))
+}
