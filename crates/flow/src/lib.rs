@@ -1,6 +1,6 @@
 //! Flow control that the gateway, the coordinator and the signer share.
 //!
-//! Nothing here performs I/O or reads a clock, and the crate depends on no other.
+//! Nothing here performs I/O or reads a clock, and the crate depends on no other of the workspace.
 
 mod circuit_breaker;
 mod cost;

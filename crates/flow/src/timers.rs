@@ -1,10 +1,8 @@
 //! At most one deadline for each key.
 
-use std::{
-    collections::{BTreeSet, HashMap},
-    hash::Hash,
-    time::Duration,
-};
+use std::{collections::BTreeSet, hash::Hash, time::Duration};
+
+use foldhash::HashMap;
 
 pub struct Timers<K> {
     deadlines: HashMap<K, Duration>,
@@ -14,7 +12,7 @@ pub struct Timers<K> {
 impl<K> Default for Timers<K> {
     fn default() -> Self {
         Self {
-            deadlines: HashMap::new(),
+            deadlines: HashMap::default(),
             order: BTreeSet::new(),
         }
     }
