@@ -5,6 +5,7 @@
 //! and identifiers cross its API as byte arrays. It never decides guilt: the evidence crate does
 //! that with the reference library.
 
+mod base_point;
 mod commitment;
 mod curve;
 mod error;

@@ -1,11 +1,12 @@
 //! Single-use nonces: round one of RFC 9591, section 5.1, and invariant N1.
 
-use curve25519_dalek::{EdwardsPoint, Scalar};
+use curve25519_dalek::Scalar;
 use rand::CryptoRng;
 use sha2::{Digest, Sha512};
 use zeroize::Zeroizing;
 
-use crate::scalar::decode_scalar;
+use crate::base_point::multiply_base_point;
+use crate::scalar::{decode_scalar, divide_by_cofactor};
 use crate::{Result, WireCommitment, hash};
 
 /// A hiding and a binding nonce. Signing consumes it.
@@ -70,24 +71,22 @@ impl NonceGenerator {
 
     /// The second half of [`Self::generate`], which may run on any thread.
     pub fn derive_nonces(&self, NonceRandomness(random_bytes): NonceRandomness) -> Vec<Nonce> {
-        let count = random_bytes.len();
-        let mut points = Vec::with_capacity(2 * count);
-        let mut nonces = Vec::with_capacity(count);
+        let mut quotients = Zeroizing::new(Vec::with_capacity(2 * random_bytes.len()));
+        let mut nonces = Vec::with_capacity(random_bytes.len());
         for random_pair in random_bytes.iter() {
             let mut scalars = Box::new(Zeroizing::new([Scalar::ZERO; 2]));
             for (scalar, random) in scalars.iter_mut().zip(random_pair) {
                 *scalar = hash::derive_nonce(random, &self.secret);
-                let quotient = Zeroizing::new(scalar.div_by_2().div_by_2().div_by_2());
-                points.push(EdwardsPoint::mul_base(&quotient));
+                quotients.push(divide_by_cofactor(scalar));
             }
             nonces.push(Nonce {
                 scalars,
                 commitment: WireCommitment::default(),
             });
         }
-        let encodings = EdwardsPoint::compress_batch_alloc(&points);
-        for (nonce, pair) in nonces.iter_mut().zip(encodings.chunks_exact(2)) {
-            nonce.commitment = [pair[0].0, pair[1].0];
+        let encodings = multiply_base_point(&quotients);
+        for (nonce, commitment) in nonces.iter_mut().zip(encodings.as_chunks().0) {
+            nonce.commitment = *commitment;
         }
         nonces
     }
