@@ -15,7 +15,9 @@ use frostproof_protocol::{
     wire::{CoordinatorToGateway, CoordinatorToSigner, MAX_FRAME_BYTES, SignBatch, decode_message},
 };
 use frostproof_provision::load_signing_key;
-use frostproof_transport::{Identity, Link, LinkEvent, LinkOptions, ListenerGuard, spawn_listener};
+use frostproof_transport::{
+    ADDRESS_DIRECTORY_NAME, Identity, Link, LinkEvent, LinkOptions, ListenerGuard, spawn_listener,
+};
 use prometheus_client::registry::Registry;
 use tokio::{
     sync::{mpsc, watch},
@@ -91,6 +93,7 @@ async fn serve(
         // Heartbeats on a link that fails in one direction would hide that from the
         // leader. There are few of these links, so frequent probes cost nothing.
         idle_timeout: Duration::from_secs(10),
+        address_directory: Some(config.data_dir.join(ADDRESS_DIRECTORY_NAME)),
         ..LinkOptions::default()
     };
     let mut dialers = Dialers::new(identity, options, hooks.get_connector(), gateway_sender);

@@ -13,8 +13,7 @@ pub struct Dialers {
     options: LinkOptions,
     connector: Arc<dyn Connector>,
     events: EventSink,
-    /// Without it, each dialer forms a group of its own.
-    group: Option<DialerGroup>,
+    group: DialerGroup,
     tasks: HashMap<PublicKey, (watch::Sender<Vec<String>>, TaskGuard)>,
 }
 
@@ -30,15 +29,14 @@ impl Dialers {
             options,
             connector,
             events: events.into(),
-            group: None,
+            group: DialerGroup::default(),
             tasks: HashMap::new(),
         }
     }
 
-    /// Redials a lost target less often while others are connected. That suits coordinators, but not
-    /// gateways, of which a restarted one may become the leader.
+    /// See [`DialerGroup::for_interchangeable_peers`].
     pub fn with_interchangeable_targets(mut self) -> Self {
-        self.group = Some(DialerGroup::default());
+        self.group = DialerGroup::for_interchangeable_peers();
         self
     }
 
@@ -60,7 +58,7 @@ impl Dialers {
                     self.options.clone(),
                     self.connector.clone(),
                     self.events.clone(),
-                    self.group.clone().unwrap_or_default(),
+                    self.group.clone(),
                 );
                 (addresses, task)
             });

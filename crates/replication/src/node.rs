@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use frostproof_transport::Connector;
+use frostproof_transport::{ADDRESS_DIRECTORY_NAME, Connector};
 use tokio::sync::{mpsc, watch};
 
 use crate::applier::Raft;
@@ -53,7 +53,8 @@ impl Node {
     ) -> Self {
         let settings = &config.settings;
         let storage = Arc::new(storage);
-        let dialer = PeerDialer::new(&config.signing_key, settings, connector);
+        let mut dialer = PeerDialer::new(&config.signing_key, settings, connector);
+        dialer.options.address_directory = Some(config.data_dir.join(ADDRESS_DIRECTORY_NAME));
         let peers = Arc::new(PeerTable::new(&config, dialer));
         let raft = Arc::<OnceLock<Raft>>::default();
         let status = Arc::<StatusPublisher>::default();

@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use bytes::Bytes;
+use frostproof_transport::ADDRESS_DIRECTORY_NAME;
 
 use crate::applier::Applier;
 use crate::blocking::run_blocking;
@@ -57,6 +58,7 @@ pub fn initialize(config: &ReplicaConfig, initial_commands: Vec<Bytes>) -> Resul
             KEY_FILE_NAME,
             SPARE_FILE_NAME,
             STOLEN_KEYS_FILE_NAME,
+            ADDRESS_DIRECTORY_NAME,
         ]
         .iter()
         .all(|expected| name != *expected)

@@ -8,6 +8,9 @@ use crate::PeerKey;
 pub(crate) enum LinkError {
     #[error(transparent)]
     Io(#[from] io::Error),
+    /// Before the TCP handshake had ended.
+    #[error(transparent)]
+    Connect(io::Error),
     #[error("TLS error: {0}")]
     Tls(#[from] rustls::Error),
     #[error("the handshake did not finish within handshake_timeout ({0:?})")]

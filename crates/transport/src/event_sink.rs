@@ -23,8 +23,11 @@ impl From<mpsc::Sender<LinkEvent>> for EventSink {
 }
 
 impl EventSink {
-    pub(crate) fn is_closed(&self) -> bool {
-        matches!(self, Self::Channel(sender) if sender.is_closed())
+    pub(crate) async fn wait_until_closed(&self) {
+        match self {
+            Self::Channel(sender) => sender.closed().await,
+            Self::Handler(_) => std::future::pending().await,
+        }
     }
 
     /// Returns false if the sink is closed.

@@ -24,11 +24,11 @@ pub(crate) struct Session {
     pub peer_idle_timeout: Duration,
 }
 
-pub(crate) async fn connect_session(
+/// Authenticates the listener, which reports no link before [`exchange_hellos`].
+pub(crate) async fn connect_tls(
     stream: BoxedStream,
     config: Arc<ClientConfig>,
-    options: &LinkOptions,
-) -> Result<Session, LinkError> {
+) -> Result<TlsStream<BoxedStream>, LinkError> {
     // The pinned key identifies the server; the name is neither sent nor checked.
     let server_name = Ipv4Addr::UNSPECIFIED.into();
     let stream = TlsConnector::from(config)
@@ -37,7 +37,7 @@ pub(crate) async fn connect_session(
             stream,
         )
         .await?;
-    exchange_hellos(stream.into(), options).await
+    Ok(stream.into())
 }
 
 pub(crate) async fn accept_session(
@@ -75,7 +75,7 @@ fn encode_hello(options: &LinkOptions) -> Vec<u8> {
     .concat()
 }
 
-async fn exchange_hellos(
+pub(crate) async fn exchange_hellos(
     mut stream: TlsStream<BoxedStream>,
     options: &LinkOptions,
 ) -> Result<Session, LinkError> {

@@ -37,8 +37,8 @@ pub use listener::{
     spawn_listener_with_acceptor,
 };
 pub use open_files::{get_max_unauthenticated_connections, get_open_file_limit};
-pub use options::LinkOptions;
-pub use stream::{Acceptor, BoxedStream, ByteStream, Connector, StreamFuture};
+pub use options::{ADDRESS_DIRECTORY_NAME, LinkOptions};
+pub use stream::{Acceptor, BoxedStream, ByteStream, Connector, LookupFuture, StreamFuture};
 pub use task::TaskGuard;
 pub use tcp::{TcpAcceptor, TcpConnector, bind_tcp_listener};
 pub use tls::{Identity, PeerKey};

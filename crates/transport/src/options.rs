@@ -1,6 +1,9 @@
 //! Limits and timers of a link.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
+
+/// The name of [`LinkOptions::address_directory`] in a data directory.
+pub const ADDRESS_DIRECTORY_NAME: &str = "addresses";
 
 /// The defaults suit a cluster with tens of thousands of mostly idle links.
 ///
@@ -18,7 +21,7 @@ pub struct LinkOptions {
     /// A link that receives nothing for this long is closed. TCP keepalive detects an unreachable
     /// host sooner; this timeout also detects a stopped process or a broken proxy.
     pub idle_timeout: Duration,
-    /// The timeout for connecting, the TLS handshake and the hello frames together.
+    /// The timeout for connecting, the TLS handshake and the hello frames together, without the lookup.
     pub handshake_timeout: Duration,
     /// A gateway has two listeners with one key. A dialer refuses the one whose value differs from
     /// its own.
@@ -32,6 +35,9 @@ pub struct LinkOptions {
     pub min_reconnect_backoff: Duration,
     /// Dialer only: the upper bound of the backoff.
     pub max_reconnect_backoff: Duration,
+    /// Dialer only: holds the socket address of each peer's last link, if the peer is listed by name.
+    /// A node can then restart while its name servers are down.
+    pub address_directory: Option<PathBuf>,
 }
 
 impl Default for LinkOptions {
@@ -48,6 +54,7 @@ impl Default for LinkOptions {
             max_links_per_peer: 16,
             min_reconnect_backoff: Duration::from_millis(50),
             max_reconnect_backoff: Duration::from_secs(2),
+            address_directory: None,
         }
     }
 }

@@ -13,9 +13,16 @@ pub type BoxedStream = Box<dyn ByteStream>;
 
 pub type StreamFuture<'a> = Pin<Box<dyn Future<Output = io::Result<BoxedStream>> + Send + 'a>>;
 
+pub type LookupFuture<'a> = Pin<Box<dyn Future<Output = io::Result<Vec<String>>> + Send + 'a>>;
+
 /// Opens outgoing streams.
 pub trait Connector: Send + Sync + 'static {
-    /// Resolves `address` (`host:port`) and connects to it.
+    /// Returns the socket addresses of `address` (`host:port`), in the order in which to try them.
+    fn resolve_address<'a>(&'a self, address: &'a str) -> LookupFuture<'a> {
+        Box::pin(async { Ok(vec![address.to_owned()]) })
+    }
+
+    /// Connects to one result of [`Connector::resolve_address`].
     fn connect<'a>(&'a self, address: &'a str) -> StreamFuture<'a>;
 }
 

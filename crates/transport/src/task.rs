@@ -1,6 +1,8 @@
-//! Ownership of a background task.
+//! Background tasks and threads.
 
-use tokio::task::JoinHandle;
+use std::io;
+
+use tokio::{sync::oneshot, task::JoinHandle};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// Dropping the guard stops its dialer or listener and closes the links, each of which still
@@ -28,5 +30,20 @@ impl TaskGuard {
         drop(self.cancel_on_drop);
         // A task that panicked has stopped too, and the panic hook has reported it.
         let _ = self.task.await;
+    }
+}
+
+/// Starts a call that may block for minutes on a thread of its own. tokio's blocking threads are few,
+/// do the roles' arithmetic, and are joined when the process exits.
+pub(crate) fn spawn_detached<T: Send + 'static>(
+    call: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> impl Future<Output = io::Result<T>> {
+    let (sender, receiver) = oneshot::channel();
+    let thread = std::thread::Builder::new()
+        .name("dialer".to_owned())
+        .spawn(move || drop(sender.send(call())));
+    async move {
+        thread?;
+        receiver.await.map_err(io::Error::other)?
     }
 }

@@ -19,25 +19,34 @@ use tokio::{
 };
 
 use crate::{
-    handshake::{accept_session, connect_session},
+    error::LinkError,
+    handshake::{Session, accept_session, connect_tls, exchange_hellos},
     *,
 };
 
 const EVENT_TIMEOUT: Duration = Duration::from_secs(600);
 const CLIENT_IP: [u8; 4] = [127, 0, 0, 1];
-const CLIENT_SEED: u8 = 1;
-const SERVER_SEED: u8 = 2;
+pub(crate) const CLIENT_SEED: u8 = 1;
+pub(crate) const SERVER_SEED: u8 = 2;
 const OTHER_SEED: u8 = 3;
 
-fn create_identity(seed: u8) -> Identity {
+pub(crate) fn create_identity(seed: u8) -> Identity {
     Identity::new(&SigningKey::from_bytes(&[seed; 32]))
 }
 
-fn get_key(seed: u8) -> PeerKey {
+pub(crate) fn get_key(seed: u8) -> PeerKey {
     create_identity(seed).get_public_key()
 }
 
-struct MemoryNetwork {
+async fn connect_session(
+    stream: BoxedStream,
+    config: Arc<rustls::ClientConfig>,
+    options: &LinkOptions,
+) -> Result<Session, LinkError> {
+    exchange_hellos(connect_tls(stream, config).await?, options).await
+}
+
+pub(crate) struct MemoryNetwork {
     incoming: mpsc::UnboundedSender<(BoxedStream, SocketAddr)>,
     /// Makes the existing streams half-open: they stay open and deliver nothing.
     partition: Arc<Notify>,
@@ -74,10 +83,10 @@ impl Acceptor for mpsc::UnboundedReceiver<(BoxedStream, SocketAddr)> {
     }
 }
 
-struct Events(mpsc::Receiver<LinkEvent>);
+pub(crate) struct Events(mpsc::Receiver<LinkEvent>);
 
 impl Events {
-    fn create_channel() -> (mpsc::Sender<LinkEvent>, Self) {
+    pub fn create_channel() -> (mpsc::Sender<LinkEvent>, Self) {
         let (sender, receiver) = mpsc::channel(4);
         (sender, Self(receiver))
     }
@@ -86,21 +95,21 @@ impl Events {
         timeout(EVENT_TIMEOUT, self.0.recv()).await.ok().flatten()
     }
 
-    async fn expect_connected(&mut self) -> Link {
+    pub async fn expect_connected(&mut self) -> Link {
         match self.receive_event().await {
             Some(LinkEvent::Connected(link)) => link,
             other => panic!("expected Connected, got {other:?}"),
         }
     }
 
-    async fn expect_frame(&mut self) -> Bytes {
+    pub async fn expect_frame(&mut self) -> Bytes {
         match self.receive_event().await {
             Some(LinkEvent::Frame(_, frame)) => frame,
             other => panic!("expected Frame, got {other:?}"),
         }
     }
 
-    async fn expect_disconnected(&mut self, link: &Link) {
+    pub async fn expect_disconnected(&mut self, link: &Link) {
         match self.receive_event().await {
             Some(LinkEvent::Disconnected(link_id)) => assert_eq!(link_id, link.get_id()),
             other => panic!("expected Disconnected, got {other:?}"),
@@ -108,21 +117,21 @@ impl Events {
         assert_eq!(link.send(Bytes::new()), Err(SendError::Closed));
     }
 
-    async fn expect_no_event(&mut self) {
+    pub async fn expect_no_event(&mut self) {
         let event = self.receive_event().await;
         assert!(event.is_none(), "expected no event, got {event:?}");
     }
 }
 
-struct Server {
-    network: Arc<MemoryNetwork>,
-    events: Events,
+pub(crate) struct Server {
+    pub network: Arc<MemoryNetwork>,
+    pub events: Events,
     guard: ListenerGuard,
     is_revoked: Arc<AtomicBool>,
 }
 
 impl Server {
-    fn start(options: LinkOptions) -> Self {
+    pub fn start(options: LinkOptions) -> Self {
         let (incoming, acceptor) = mpsc::unbounded_channel();
         let (sender, events) = Events::create_channel();
         let is_revoked = Arc::new(AtomicBool::new(false));

@@ -176,6 +176,7 @@ async fn serve(
         subscriber,
         node_key.clone(),
         hooks.get_connector(),
+        config.data_dir.clone(),
         manifest.subscribe(),
     ));
 

@@ -1,11 +1,11 @@
 //! Dials the other gateways as any node does, to report this gateway's editions and receive their offers.
 
-use std::{sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use frostproof_distribution::Subscriber;
 use frostproof_node::Dialers;
 use frostproof_protocol::{Manifest, SigningKey, get_public_key};
-use frostproof_transport::{Connector, Identity, LinkOptions};
+use frostproof_transport::{ADDRESS_DIRECTORY_NAME, Connector, Identity, LinkOptions};
 use tokio::sync::{mpsc, watch};
 
 /// Short, since the end of an upgrade waits for every gateway's report.
@@ -16,11 +16,13 @@ pub(super) async fn dial_gateways(
     subscriber: Arc<Subscriber>,
     node_key: SigningKey,
     connector: Arc<dyn Connector>,
+    data_dir: PathBuf,
     mut manifests: watch::Receiver<Arc<Manifest>>,
 ) {
     let (sender, mut events) = mpsc::channel(EVENT_CHANNEL_CAPACITY);
     let options = LinkOptions {
         max_reconnect_backoff: MAX_RECONNECT_BACKOFF,
+        address_directory: Some(data_dir.join(ADDRESS_DIRECTORY_NAME)),
         ..LinkOptions::default()
     };
     let mut dialers = Dialers::new(Identity::new(&node_key), options, connector, sender);

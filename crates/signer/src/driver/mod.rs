@@ -27,7 +27,7 @@ use frostproof_node::{
 };
 use frostproof_protocol::{Manifest, get_public_key, wire::MAX_FRAME_BYTES};
 use frostproof_provision::{EnrollmentFile, approvals::Decisions};
-use frostproof_transport::{Identity, LinkOptions};
+use frostproof_transport::{ADDRESS_DIRECTORY_NAME, Identity, LinkOptions};
 use tokio::sync::{mpsc, watch};
 
 use self::{
@@ -141,6 +141,7 @@ async fn serve(
         max_frame_bytes: MAX_FRAME_BYTES,
         // All signers lose a node at once. Their dials are spread over half of this.
         min_reconnect_backoff: Duration::from_millis(500),
+        address_directory: Some(config.data_dir.join(ADDRESS_DIRECTORY_NAME)),
         ..LinkOptions::default()
     };
     let events = event_loop.create_event_sink();

@@ -3,12 +3,20 @@
 #[cfg(target_os = "linux")]
 mod retransmission;
 
-use std::{any::Any, io, net::SocketAddr, time::Duration};
+use std::{
+    any::Any,
+    io,
+    net::{SocketAddr, ToSocketAddrs},
+    time::Duration,
+};
 
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-use crate::stream::{Acceptor, BoxedStream, Connector, StreamFuture};
+use crate::{
+    stream::{Acceptor, BoxedStream, Connector, LookupFuture, StreamFuture},
+    task::spawn_detached,
+};
 
 /// The kernel lowers this to `net.core.somaxconn`.
 pub(crate) const LISTEN_BACKLOG: u32 = 8192;
@@ -27,33 +35,47 @@ const MAX_UNSENT_BYTES: u32 = 64 << 10;
 pub struct TcpConnector;
 
 impl Connector for TcpConnector {
+    fn resolve_address<'a>(&'a self, address: &'a str) -> LookupFuture<'a> {
+        Box::pin(async move {
+            let socket_addresses = resolve_socket_addresses(address).await?;
+            Ok(socket_addresses.iter().map(ToString::to_string).collect())
+        })
+    }
+
+    /// A wrapper that resolves nothing may pass a name, of which only the first address is tried.
     fn connect<'a>(&'a self, address: &'a str) -> StreamFuture<'a> {
-        Box::pin(async move { Ok(Box::new(connect_tcp_stream(address).await?) as BoxedStream) })
+        Box::pin(async move {
+            let socket_address = resolve_socket_addresses(address).await?[0];
+            Ok(Box::new(connect_tcp_stream(socket_address).await?) as BoxedStream)
+        })
     }
 }
 
-/// Tries each address that `address` resolves to.
-async fn connect_tcp_stream(address: &str) -> io::Result<TcpStream> {
-    let mut last_error = io::Error::other(format!("{address} resolves to no address"));
-    for socket_address in lookup_host(address).await? {
-        let connect = async {
-            let socket = create_socket(socket_address)?;
-            limit_retransmission_backoff(&socket);
-            socket.connect(socket_address).await
-        };
-        match connect.await {
-            Ok(stream) => {
-                // Only the dialer can repair a link, so only it probes. Keepalive wakes no process.
-                let keepalive = TcpKeepalive::new()
-                    .with_time(KEEPALIVE_IDLE_TIME)
-                    .with_interval(KEEPALIVE_RETRY_INTERVAL);
-                SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
-                return configure_stream(stream);
-            }
-            Err(error) => last_error = error,
-        }
+/// Returns at least one address.
+async fn resolve_socket_addresses(address: &str) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(socket_address) = address.parse() {
+        return Ok(vec![socket_address]);
     }
-    Err(last_error)
+    let name = address.to_owned();
+    let resolved = Vec::from_iter(spawn_detached(move || name.to_socket_addrs()).await?);
+    let first = (resolved.first())
+        .ok_or_else(|| io::Error::other(format!("{address} resolves to no address")))?;
+    // RFC 8305, section 4: the address families alternate, and the resolver's choice is first.
+    let (preferred, others): (Vec<&SocketAddr>, Vec<_>) =
+        (resolved.iter()).partition(|address| address.is_ipv6() == first.is_ipv6());
+    Ok(itertools::interleave(preferred, others).copied().collect())
+}
+
+async fn connect_tcp_stream(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = create_socket(address)?;
+    limit_retransmission_backoff(&socket);
+    let stream = socket.connect(address).await?;
+    // Only the dialer can repair a link, so only it probes. Keepalive wakes no process.
+    let keepalive = TcpKeepalive::new()
+        .with_time(KEEPALIVE_IDLE_TIME)
+        .with_interval(KEEPALIVE_RETRY_INTERVAL);
+    SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+    configure_stream(stream)
 }
 
 /// The production [`Acceptor`].

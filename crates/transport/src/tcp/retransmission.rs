@@ -70,8 +70,8 @@ mod tests {
     #[tokio::test]
     async fn both_ends_limit_the_retransmission_timeout() {
         let listener = bind_tcp_listener(([127, 0, 0, 1], 0).into()).unwrap();
-        let address = listener.local_addr().unwrap().to_string();
-        let dialed = connect_tcp_stream(&address).await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let dialed = connect_tcp_stream(address).await.unwrap();
         let (accepted, _) = accept_tcp_stream(&listener).await.unwrap();
         for stream in [dialed, accepted] {
             match get_option::<libc::c_int>(&stream, TCP_RTO_MAX_MS) {
