@@ -31,8 +31,8 @@ pub struct Config {
     #[serde(deserialize_with = "deserialize_path")]
     pub data_dir: PathBuf,
     pub metrics_listen: Option<SocketAddr>,
-    /// Threads for the arithmetic of queued rounds. The default of 1 starts no thread, which suits
-    /// a shared machine; raise it when one core is saturated. See `journal/signer-scheduling.md`.
+    /// The most threads for the arithmetic of each traffic class; by default one per core. They start
+    /// on demand, and 1 starts none.
     pub worker_threads: Option<NonZeroU16>,
     /// A vmclock device whose VM generation counter is required. By default `/dev/vmclock0` is used
     /// if it has one.
@@ -69,7 +69,7 @@ fn is_default_min_free_disk_bytes(value: &u64) -> bool {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            rounds_per_second: const { NonZeroU32::new(20_000).unwrap() },
+            rounds_per_second: const { NonZeroU32::new(100_000).unwrap() },
             bytes_per_second: 256 << 20,
             initial_pool_size: const { NonZeroU16::new(128).unwrap() },
             nonce_lifetime_seconds: const { NonZeroU32::new(600).unwrap() },

@@ -55,7 +55,7 @@ pub(super) enum NodeEvent {
     SetAuditLogAvailable(bool),
     /// With the number of the last batch that the sync covers.
     AuditLogSynced(u64),
-    StatementVerified(Box<signer::VerificationResult>),
+    SignerJobFinished(Box<signer::JobResult>),
     /// With the term that started the verification.
     Verified(u64, gateway::Verdict),
     ApplyLog,
@@ -280,9 +280,9 @@ impl Simulation {
                     signer.set_audit_log_available(is_available);
                 }
             }
-            NodeEvent::StatementVerified(result) => {
+            NodeEvent::SignerJobFinished(result) => {
                 if let Process::Signer(signer) = &mut node.process {
-                    signer.handle_verification(time, *result);
+                    signer.handle_job_result(time, *result);
                 }
             }
             NodeEvent::AuditLogSynced(batch_number) => node.finish_audit_sync(time, batch_number),
@@ -423,12 +423,12 @@ impl Simulation {
     }
 
     fn perform_signer_output(&mut self, index: NodeIndex, output: signer::Output) {
-        if let signer::Output::Verify(job) = output {
+        if let signer::Output::RunJob(job) = output {
             let delay = draw_delay(&mut self.rng, self.plan.max_job_delay);
             return self.schedule_node_event(
                 delay,
                 index,
-                NodeEvent::StatementVerified(Box::new(job.run())),
+                NodeEvent::SignerJobFinished(Box::new(job.run())),
             );
         }
         if let signer::Output::AppendAuditLog {
@@ -532,6 +532,8 @@ impl Simulation {
         let mut options = SignerOptions {
             metrics: node.signer_metrics.clone(),
             stored_headers: node.stored_headers.clone(),
+            // The resource limits model a signer with one core.
+            worker_count: if self.plan.has_resource_limits { 0 } else { 2 },
             ..SignerOptions::default()
         };
         options.policy.default.name_patterns = Some(vec![ALLOWED_NAME_PATTERN.to_owned()]);

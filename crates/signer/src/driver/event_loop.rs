@@ -22,7 +22,8 @@ use tokio::{
 };
 
 use super::{
-    bundle_directory::BundleDirectory, clock::Clock, policy_hook::HookRunner, storage::Storage,
+    bundle_directory::BundleDirectory, clock::Clock, policy_hook::HookRunner,
+    reply_buffer::ReplyBuffer, storage::Storage,
 };
 use crate::{Incoming, Keyring, Metrics, Outgoing, Output, Policy, Signer, Time};
 
@@ -50,6 +51,7 @@ struct State {
     environment: Environment,
     clock: Clock,
     links: LinkTable,
+    reply_buffer: ReplyBuffer,
     hook_queries: JoinSet<()>,
     /// By query id.
     hook_abort_handles: HashMap<u64, AbortHandle>,
@@ -70,6 +72,7 @@ impl EventLoop {
                 environment,
                 clock: Clock::start(),
                 links: LinkTable::default(),
+                reply_buffer: ReplyBuffer::default(),
                 hook_queries: JoinSet::new(),
                 hook_abort_handles: HashMap::new(),
                 synced_batch_number: 0,
@@ -237,18 +240,13 @@ impl State {
     fn perform_outputs(&mut self) {
         while let Some(output) = self.signer.poll_output() {
             match output {
-                Output::Send { peer, message } => {
-                    // P5: a restored copy holds nonces that the original may have used.
-                    self.environment.vm_generation.restart_if_changed();
-                    match message {
-                        Outgoing::Coordinator(message) => self
-                            .links
-                            .send_message(&peer, &EncodedMessage::new(message)),
-                        Outgoing::Gateway(message) => self
-                            .links
-                            .send_message(&peer, &EncodedMessage::new(message)),
+                Output::Send { peer, message } => match message {
+                    Outgoing::Coordinator(message) => self.reply_buffer.push_message(peer, message),
+                    Outgoing::Gateway(message) => {
+                        self.environment.vm_generation.restart_if_changed();
+                        (self.links).send_message(&peer, &EncodedMessage::new(message));
                     }
-                }
+                },
                 Output::AppendAuditLog {
                     batch_number,
                     records,
@@ -257,21 +255,22 @@ impl State {
                     batch_number,
                     records,
                     headers,
-                    self.signer.has_queued_requests(),
+                    self.signer.has_backlog(),
                 ),
                 Output::SaveEvidence { file_name, json } => {
                     self.environment.storage.save_evidence(file_name, json);
                 }
                 Output::Bundle(operation) => self.environment.bundles.queue_operation(operation),
-                Output::Verify(job) => {
+                Output::RunJob(job) => {
                     let event_loop = self.get_event_loop();
+                    let handle = match job.is_background() {
+                        true => frostproof_node::spawn_background_job(|| job.run()),
+                        false => tokio::task::spawn_blocking(|| job.run()),
+                    };
                     tokio::spawn(async move {
-                        if let Ok(result) =
-                            frostproof_node::spawn_background_job(|| job.run()).await
-                        {
-                            event_loop.update_signer(|signer, now| {
-                                signer.handle_verification(now, result)
-                            });
+                        if let Ok(result) = handle.await {
+                            event_loop
+                                .update_signer(|signer, now| signer.handle_job_result(now, result));
                         }
                     });
                 }
@@ -303,6 +302,11 @@ impl State {
                     self.hook_abort_handles.insert(query_id, handle);
                 }
             }
+        }
+        for (peer, message) in self.reply_buffer.drain_messages() {
+            // P5: a restored copy holds nonces that the original may have used.
+            self.environment.vm_generation.restart_if_changed();
+            (self.links).send_message(&peer, &EncodedMessage::new(message));
         }
     }
 

@@ -1,6 +1,6 @@
 //! Connects the state machine to links, clocks, signals, the disk and the policy hook.
 //!
-//! One thread does all of it but the disk.
+//! One thread does all of it but the disk and the jobs, whose threads start on demand and end when idle.
 
 mod bundle_directory;
 mod clock;
@@ -10,12 +10,14 @@ mod header_file;
 mod heap;
 mod keyring_loader;
 mod policy_hook;
+mod reply_buffer;
 mod standby;
 mod storage;
 
 use std::{
     pin::pin,
     sync::Arc,
+    thread,
     time::{Duration, Instant},
 };
 
@@ -88,10 +90,10 @@ async fn serve(
         }
         None => None,
     };
-    let thread_pool = (config.worker_threads.filter(|count| count.get() > 1))
-        .map(|count| (rayon::ThreadPoolBuilder::new().num_threads(count.get().into())).build())
-        .transpose()
-        .context("cannot start worker_threads")?;
+    let thread_count = match config.worker_threads {
+        Some(count) => count.get().into(),
+        None => thread::available_parallelism()?.get(),
+    };
     let identity = Identity::new(&keyring.operator_key);
     let connector = hooks.get_connector();
     tracing::info!(%operator_key, group_count = keyring.memberships.len(), "signer started");
@@ -108,7 +110,7 @@ async fn serve(
         limits: config.limits,
         policy: config.policy.clone(),
         metrics: metrics.clone(),
-        thread_pool,
+        worker_count: if thread_count > 1 { thread_count } else { 0 },
     };
     let mut reloads = Reloads::new(
         reload_signal,

@@ -7,8 +7,8 @@ use frostproof_node::TokenBucket;
 use frostproof_protocol::{
     Hash, MAX_MEMBER_COUNT, MemberIndex, PublicKey,
     wire::{
-        CoordinatorToSigner, DeclineReason, DeclineStatus, MAX_POOL_SIZE, RoundOutcome,
-        SignRequest, SignerToCoordinator, WireCommitment,
+        CoordinatorToSigner, DeclineReason, DeclineStatus, MAX_BATCH_PACKAGE_COUNT, MAX_POOL_SIZE,
+        RoundOutcome, SignRequest, SignerToCoordinator, TrafficClass, WireCommitment,
     },
 };
 
@@ -21,6 +21,9 @@ const MAX_GROUP_USAGE: Usage = Usage {
     round_count: 2 * MAX_POOL_SIZE,
     size_bytes: 64 << 20,
 };
+
+/// The answer to a `QueryDecline` costs a signature on the state machine's thread.
+const MAX_QUERIES_PER_SECOND: u32 = 20_000;
 
 /// Rounds between their admission and their reply.
 #[derive(Clone, Copy, Default)]
@@ -37,19 +40,20 @@ impl Usage {
 }
 
 pub(super) struct CoordinatorLink {
+    /// How many links this process had started before.
+    pub index: u64,
     pub pool: NoncePool,
     usage: Usage,
     /// By descriptor hash.
     group_usages: BTreeMap<Hash, Usage>,
     round_bucket: TokenBucket,
-    /// The answer to a `QueryDecline` costs a signature.
     query_bucket: TokenBucket,
     /// Charged for all rounds. Only large ones wait for it.
     byte_bucket: TokenBucket,
     small_byte_bucket: TokenBucket,
     /// Admitted large rounds, by descriptor hash. If they were declined, each retry would drain
     /// the buckets that are full, and t members would never have tokens together.
-    large_requests: FairQueue<Hash, Vec<SignRequest>>,
+    large_requests: FairQueue<Hash, (TrafficClass, Vec<SignRequest>)>,
 }
 
 pub(super) fn get_size_bytes(request: &SignRequest) -> usize {
@@ -61,15 +65,24 @@ fn is_large(request: &SignRequest) -> bool {
     SizeClass::from_size_bytes(request.statement.get_size_bytes()) == SizeClass::Large
 }
 
+/// Only such rounds can share the check of their authorization (P8).
+fn is_same_request(left: &SignRequest, right: &SignRequest) -> bool {
+    left.request_id == right.request_id
+        && left.descriptor_hash == right.descriptor_hash
+        && left.authorization == right.authorization
+        && left.statement == right.statement
+}
+
 impl CoordinatorLink {
-    pub fn new(limits: &Limits) -> Self {
+    pub fn new(index: u64, limits: &Limits) -> Self {
         let create_bucket = |rate: u32| TokenBucket::new(rate.into(), rate.into());
         Self {
+            index,
             pool: NoncePool::new(limits),
             usage: Usage::default(),
             group_usages: BTreeMap::new(),
             round_bucket: create_bucket(limits.rounds_per_second.get()),
-            query_bucket: create_bucket(limits.rounds_per_second.get()),
+            query_bucket: create_bucket(limits.rounds_per_second.get().min(MAX_QUERIES_PER_SECOND)),
             byte_bucket: create_bucket(limits.bytes_per_second),
             small_byte_bucket: create_bucket(limits.bytes_per_second),
             large_requests: FairQueue::default(),
@@ -146,13 +159,24 @@ impl Signer {
             CoordinatorToSigner::RequestCommitments { count } => {
                 link.pool.request_commitments(count.into());
             }
-            CoordinatorToSigner::Sign(request) => self.admit_requests(peer, vec![*request]),
+            CoordinatorToSigner::Sign(request) => {
+                self.admit_requests(peer, TrafficClass::Single, vec![*request]);
+            }
             CoordinatorToSigner::SignBatch(batch) => {
-                self.admit_requests(peer, batch.into_requests())
+                self.admit_requests(peer, TrafficClass::Single, batch.into_requests());
             }
             CoordinatorToSigner::SignRounds(batch) => {
-                for message in batch.split_by_request() {
-                    self.handle_coordinator_message(peer, message);
+                let class = batch.class;
+                let mut rounds = batch.into_rounds().into_iter().peekable();
+                while let Some(first) = rounds.next() {
+                    let mut requests = vec![first];
+                    while requests.len() < MAX_BATCH_PACKAGE_COUNT
+                        && let Some(next) =
+                            rounds.next_if(|next| is_same_request(next, &requests[0]))
+                    {
+                        requests.push(next);
+                    }
+                    self.admit_requests(peer, class, requests);
                 }
             }
             CoordinatorToSigner::QueryDecline { query, nonce } => {
@@ -230,16 +254,32 @@ impl Signer {
         let now = self.now.monotonic;
         for (&coordinator, link) in &mut self.links {
             while link.byte_bucket.has_tokens(now, 0.0)
-                && let Some((group, requests)) = link.large_requests.pop()
+                && let Some((group, (class, requests))) = link.large_requests.pop()
             {
                 let size_bytes: usize = requests.iter().map(get_size_bytes).sum();
                 link.byte_bucket.add_tokens(now, -(size_bytes as f64));
-                (self.request_queue).push_requests(Owner { coordinator, group }, requests);
+                (self.request_queue).push_message(class, (Owner { coordinator, group }, requests));
             }
         }
     }
 
-    fn admit_requests(&mut self, coordinator: PublicKey, mut requests: Vec<SignRequest>) {
+    /// `requests` are admitted, and not empty.
+    pub(super) fn queue_requests(
+        &mut self,
+        coordinator: PublicKey,
+        class: TrafficClass,
+        requests: Vec<SignRequest>,
+    ) {
+        let group = requests[0].descriptor_hash;
+        (self.request_queue).push_message(class, (Owner { coordinator, group }, requests));
+    }
+
+    fn admit_requests(
+        &mut self,
+        coordinator: PublicKey,
+        class: TrafficClass,
+        mut requests: Vec<SignRequest>,
+    ) {
         let (now, group) = (self.now.monotonic, requests[0].descriptor_hash);
         requests.retain(|request| {
             let reason = if self.bans.contains_key(&coordinator) {
@@ -254,11 +294,10 @@ impl Signer {
         });
         if requests.first().is_some_and(is_large) {
             let cost = compute_cost(requests.iter().map(get_size_bytes).sum());
-            (self.get_link(&coordinator).large_requests).push_back(group, requests, cost);
+            (self.get_link(&coordinator).large_requests).push_back(group, (class, requests), cost);
             self.start_large_requests();
         } else if !requests.is_empty() {
-            self.request_queue
-                .push_requests(Owner { coordinator, group }, requests);
+            self.queue_requests(coordinator, class, requests);
         }
     }
 }

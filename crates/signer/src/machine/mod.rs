@@ -12,6 +12,7 @@ mod evidence_sync;
 mod grace_nonces;
 mod headers;
 mod hook_queue;
+mod jobs;
 mod link;
 mod nonce_pool;
 mod observer;
@@ -20,6 +21,7 @@ mod proof_checks;
 mod rate_limiter;
 mod recent_declines;
 mod recent_map;
+mod request_queue;
 mod rounds;
 mod scheduler;
 mod shared_bucket;
@@ -39,7 +41,6 @@ use frostproof_protocol::{
     wire::{SignerToCoordinator, SignerToGateway},
 };
 use rand::CryptoRng;
-use rayon::ThreadPool;
 
 pub(crate) use self::headers::{MAX_HEADER_COUNT, MIN_HEADER_COUNT};
 use self::{
@@ -48,18 +49,19 @@ use self::{
     evidence_sync::EvidenceSync,
     headers::HeaderHistory,
     hook_queue::HookQueue,
+    jobs::Workers,
     link::CoordinatorLink,
     nonce_pool::NonceSource,
     proof_checks::{Convictions, ProofQueue, RECENT_CASE_COUNT},
     rate_limiter::RateLimiter,
     recent_declines::RecentDeclines,
     recent_map::RecentMap,
-    scheduler::RequestQueue,
+    request_queue::RequestQueue,
     shares::ShareQueue,
     stored_bundles::StoredBundles,
 };
 pub use self::{
-    scheduler::{VerificationJob, VerificationResult},
+    jobs::{Job, JobResult},
     stored_bundles::BundleOperation,
 };
 use crate::{
@@ -101,8 +103,8 @@ pub enum Output {
         /// Kill the process of this earlier query first. It needs no answer.
         preempted_id: Option<u64>,
     },
-    /// Run the job on another thread, and call [`Signer::handle_verification`].
-    Verify(VerificationJob),
+    /// Run the job on another thread, and call [`Signer::handle_job_result`].
+    RunJob(Job),
     /// Append to the audit log, sync it, and call [`Signer::handle_audit_log_synced`] (P10).
     AppendAuditLog {
         batch_number: u64,
@@ -127,8 +129,8 @@ pub struct SignerOptions {
     pub stored_evidence_ids: BTreeSet<Hash>,
     /// The headers that earlier processes saved last, each coordinator's oldest first.
     pub stored_headers: Vec<Signed<RoundHeader>>,
-    /// Runs the arithmetic of a slice in parallel. Outputs do not depend on thread timing.
-    pub thread_pool: Option<ThreadPool>,
+    /// The most jobs of rounds that run at once for each class. With 0, all rounds run inline.
+    pub worker_count: usize,
 }
 
 /// A coordinator with a verified proof of equivocation.
@@ -143,7 +145,6 @@ pub struct Signer {
     limits: Limits,
     policy: Policy,
     metrics: Metrics,
-    thread_pool: Option<ThreadPool>,
     hooks: Box<dyn Hooks<Signer>>,
     actions: Actions<Self>,
     now: Time,
@@ -152,6 +153,8 @@ pub struct Signer {
 
     nonce_source: NonceSource,
     links: BTreeMap<PublicKey, CoordinatorLink>,
+    started_link_count: u64,
+    workers: Workers,
     request_queue: RequestQueue,
     hook_queue: HookQueue,
     recent_declines: RecentDeclines,
@@ -195,13 +198,14 @@ impl Signer {
             limits: options.limits,
             policy: Policy::default(),
             metrics: options.metrics,
-            thread_pool: options.thread_pool,
             hooks,
             actions: Actions::default(),
             now: Time::default(),
             flush_deadline: None,
             is_shut_down: false,
             links: BTreeMap::new(),
+            started_link_count: 0,
+            workers: Workers::new(options.worker_count),
             request_queue: RequestQueue::default(),
             hook_queue: HookQueue::new(),
             recent_declines: RecentDeclines::new(),
@@ -231,7 +235,8 @@ impl Signer {
         self.end_link(&peer);
         self.remove_gateway(&peer);
         if self.keyring.coordinators.contains_key(&peer) {
-            let mut link = CoordinatorLink::new(&self.limits);
+            let mut link = CoordinatorLink::new(self.started_link_count, &self.limits);
+            self.started_link_count += 1;
             if self.bans.contains_key(&peer) {
                 link.pool.close();
             }

@@ -1,11 +1,12 @@
 //! The nonces of one coordinator link (N1 to N3).
 //!
 //! Every nonce, offered or not, belongs to one link and is dropped with it. A process that is
-//! restored from a memory snapshot therefore cannot offer an old nonce on a new link.
+//! restored from a memory snapshot therefore cannot offer an old nonce on a new link. That includes the nonces that a
+//! job is deriving: only the pool that ordered them accepts them, and only until it drops its nonces.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
-use frostproof_frost::{Nonce, NonceGenerator};
+use frostproof_frost::{Nonce, NonceGenerator, NonceRandomness};
 use frostproof_protocol::{
     SigningKey,
     wire::{MAX_POOL_SIZE, SignerToCoordinator, WireCommitment},
@@ -18,7 +19,7 @@ use crate::Limits;
 /// Replacements are generated this many at a time, and share one field inversion.
 const RESERVE_SIZE: usize = 8;
 /// Bounds the time for which one request for commitments delays queued rounds.
-const MAX_OFFER_SIZE: usize = 64;
+pub(super) const MAX_OFFER_SIZE: usize = 64;
 /// A new link gets this many commitments at once, which is enough for all but a burst.
 const FILL_STEP_SIZE: usize = 16;
 /// Each further step of its pool follows after a random part of this time. All signers connect to a
@@ -26,10 +27,40 @@ const FILL_STEP_SIZE: usize = 16;
 const MAX_FILL_DELAY: Duration = Duration::from_secs(5);
 
 pub(super) struct NonceSource {
-    generator: NonceGenerator,
+    generator: Arc<NonceGenerator>,
     rng: Box<dyn CryptoRng + Send>,
     lifetime: Duration,
     initial_pool_size: usize,
+    pool_count: u64,
+}
+
+/// The random bytes of nonces for one pool. Any thread can derive the nonces.
+pub(super) struct NonceOrder {
+    generator: Arc<NonceGenerator>,
+    randomness: NonceRandomness,
+    pool_id: u64,
+    expires_at: Duration,
+}
+
+/// The result of a [`NonceOrder`].
+pub(super) struct DerivedNonces {
+    nonces: Vec<Nonce>,
+    pool_id: u64,
+    expires_at: Duration,
+}
+
+impl NonceOrder {
+    pub fn get_nonce_count(&self) -> usize {
+        self.randomness.get_nonce_count()
+    }
+
+    pub fn derive_nonces(self) -> DerivedNonces {
+        DerivedNonces {
+            nonces: self.generator.derive_nonces(self.randomness),
+            pool_id: self.pool_id,
+            expires_at: self.expires_at,
+        }
+    }
 }
 
 struct PooledNonce {
@@ -42,7 +73,8 @@ struct PooledNonce {
 impl NonceSource {
     pub fn new(operator_key: &SigningKey, rng: Box<dyn CryptoRng + Send>, limits: &Limits) -> Self {
         Self {
-            generator: NonceGenerator::new(operator_key.as_bytes()),
+            generator: Arc::new(NonceGenerator::new(operator_key.as_bytes())),
+            pool_count: 0,
             rng,
             lifetime: Duration::from_secs(limits.nonce_lifetime_seconds.get().into()),
             initial_pool_size: limits.initial_pool_size.get().into(),
@@ -53,22 +85,14 @@ impl NonceSource {
     pub fn draw_fraction(&mut self) -> f64 {
         self.rng.random()
     }
-
-    fn generate_nonces(&mut self, now: Duration, count: usize) -> Vec<PooledNonce> {
-        // The jitter keeps signers that started together from replacing their pools together.
-        let expires_at = now + self.lifetime.mul_f64(self.rng.random_range(0.75..1.0));
-        (self.generator.generate(count, &mut self.rng).into_iter())
-            .map(|nonce| PooledNonce {
-                nonce,
-                expires_at,
-                offer_number: 0,
-            })
-            .collect()
-    }
 }
 
 #[derive(Default)]
 pub(super) struct NoncePool {
+    /// Unique in this process. It is assigned by the first order after the pool has dropped its nonces.
+    id: Option<u64>,
+    /// The nonces that jobs are deriving.
+    ordered_count: usize,
     offered: BTreeMap<WireCommitment, PooledNonce>,
     /// Not offered yet. A reply takes its replacement from here and does not wait for arithmetic.
     reserve: Vec<PooledNonce>,
@@ -131,36 +155,71 @@ impl NoncePool {
         }
     }
 
-    pub fn has_offer(&self, has_pending_rounds: bool) -> bool {
-        self.pending_count > 0 || self.deferred_count > 0 && !has_pending_rounds
+    pub fn has_offer(&self, is_in_burst: impl FnOnce() -> bool) -> bool {
+        self.pending_count > 0 || self.deferred_count > 0 && !is_in_burst()
     }
 
-    /// Returns whether a reply leaves without a replacement that would need arithmetic first. A burst
-    /// beyond the standing pool needs its replacements to continue.
+    pub fn must_replace_pool(&self) -> bool {
+        self.must_replace_pool
+    }
+
+    pub fn get_ordered_count(&self) -> usize {
+        self.ordered_count
+    }
+
+    /// Returns how many more replacements can wait for the end of a burst. A burst beyond the standing
+    /// pool needs its replacements to continue.
+    pub fn count_deferrable_replacements(&self, source: &NonceSource) -> usize {
+        (source.initial_pool_size).saturating_sub(self.deferred_count)
+    }
+
+    /// Returns whether a reply leaves without a replacement that would need arithmetic first.
     pub fn defer_replacement(&mut self, source: &NonceSource) -> bool {
         let is_deferred = !self.is_closed
             && self.reserve.is_empty()
-            && self.deferred_count < source.initial_pool_size;
+            && self.count_deferrable_replacements(source) > 0;
         self.deferred_count += usize::from(is_deferred);
         is_deferred
     }
 
-    /// Generates the next part of the pending commitments.
-    pub fn create_offer(&mut self, now: Duration, source: &mut NonceSource) -> SignerToCoordinator {
+    /// Orders the next part of the pending commitments, for [`Self::create_offer`].
+    pub fn order_offer(&mut self, now: Duration, source: &mut NonceSource) -> NonceOrder {
         self.pending_count += mem::take(&mut self.deferred_count);
         let count = self.pending_count.min(MAX_OFFER_SIZE);
         self.pending_count -= count;
-        self.has_offered = true;
         if mem::take(&mut self.needs_fill_step) {
             self.fill_at = Some(now + MAX_FILL_DELAY.mul_f64(source.rng.random_range(0.2..1.0)));
         }
-        let nonces = self.generate_nonces(now, count, source);
-        SignerToCoordinator::Commitments {
-            commitments: nonces
-                .into_iter()
-                .map(|item| self.offer(now, item))
-                .collect(),
+        self.order_nonces(now, count, source)
+    }
+
+    /// Returns `None` if the pool has dropped its nonces since the order.
+    pub fn create_offer(
+        &mut self,
+        now: Duration,
+        nonces: DerivedNonces,
+    ) -> Option<SignerToCoordinator> {
+        let nonces = self.accept_nonces(nonces)?;
+        self.has_offered = true;
+        Some(SignerToCoordinator::Commitments {
+            commitments: nonces.map(|entry| self.offer(now, entry)).collect(),
             replaces_pool: mem::take(&mut self.must_replace_pool),
+        })
+    }
+
+    /// Orders `count` replacements, for [`Self::extend_reserve`].
+    pub fn order_replacements(
+        &mut self,
+        now: Duration,
+        count: usize,
+        source: &mut NonceSource,
+    ) -> Option<NonceOrder> {
+        (count > 0 && !self.is_closed).then(|| self.order_nonces(now, count, source))
+    }
+
+    pub fn extend_reserve(&mut self, nonces: DerivedNonces) {
+        if let Some(nonces) = self.accept_nonces(nonces) {
+            self.reserve.extend(nonces);
         }
     }
 
@@ -192,21 +251,29 @@ impl NoncePool {
         self.reserve.pop().map(|entry| self.offer(now, entry))
     }
 
+    /// Like [`Self::create_replacement`], but leaves the arithmetic to a later offer.
+    pub fn take_replacement(&mut self, now: Duration) -> Option<WireCommitment> {
+        let replacement = self.reserve.pop().map(|entry| self.offer(now, entry));
+        self.request_commitments(replacement.is_none().into());
+        replacement
+    }
+
     pub fn needs_reserve(&self) -> bool {
         self.has_offered && self.reserve.is_empty()
     }
 
     pub fn fill_reserve(&mut self, now: Duration, source: &mut NonceSource) {
-        self.reserve = self.generate_nonces(now, RESERVE_SIZE, source);
+        let order = self.order_nonces(now, RESERVE_SIZE, source);
+        self.extend_reserve(order.derive_nonces());
     }
 
     /// Drops all nonces with no grace period, and starts a new pool.
     pub fn drop_nonces(&mut self, source: &NonceSource) {
-        if self.has_offered {
+        if self.id.is_some() || self.has_offered {
             *self = Self {
                 pending_count: source.initial_pool_size,
                 must_replace_pool: true,
-                has_offered: true,
+                has_offered: self.has_offered,
                 ..Self::default()
             };
         }
@@ -216,7 +283,8 @@ impl NoncePool {
     /// this also shrinks a pool that a burst has grown.
     pub fn handle_deadlines(&mut self, now: Duration, source: &NonceSource) {
         if self.fill_at.take_if(|at| *at <= now).is_some() {
-            let pool_size = self.offered.len() + self.pending_count + self.deferred_count;
+            let pool_size =
+                self.offered.len() + self.pending_count + self.deferred_count + self.ordered_count;
             let missing_count = source.initial_pool_size.saturating_sub(pool_size);
             self.pending_count += missing_count.min(FILL_STEP_SIZE);
             self.needs_fill_step = missing_count > FILL_STEP_SIZE;
@@ -238,16 +306,43 @@ impl NoncePool {
         self.evicted.drop_expired_nonces(now);
     }
 
-    fn generate_nonces(
+    fn order_nonces(
         &mut self,
         now: Duration,
         count: usize,
         source: &mut NonceSource,
-    ) -> Vec<PooledNonce> {
-        let nonces = source.generate_nonces(now, count);
-        let expires_at = nonces.first().map(|entry| entry.expires_at);
-        self.expiry_check_at = self.expiry_check_at.into_iter().chain(expires_at).min();
-        nonces
+    ) -> NonceOrder {
+        let pool_id = *self.id.get_or_insert_with(|| {
+            source.pool_count += 1;
+            source.pool_count
+        });
+        // The jitter keeps signers that started together from replacing their pools together.
+        let expires_at = now + (source.lifetime).mul_f64(source.rng.random_range(0.75..1.0));
+        self.ordered_count += count;
+        NonceOrder {
+            generator: source.generator.clone(),
+            randomness: NonceGenerator::draw_randomness(count, &mut source.rng),
+            pool_id,
+            expires_at,
+        }
+    }
+
+    /// N3: drops the nonces of an order that another pool made.
+    fn accept_nonces(
+        &mut self,
+        derived: DerivedNonces,
+    ) -> Option<impl Iterator<Item = PooledNonce> + use<>> {
+        if self.id != Some(derived.pool_id) {
+            return None;
+        }
+        let expires_at = derived.expires_at;
+        self.ordered_count -= derived.nonces.len();
+        self.expiry_check_at = self.expiry_check_at.into_iter().chain([expires_at]).min();
+        Some(derived.nonces.into_iter().map(move |nonce| PooledNonce {
+            nonce,
+            expires_at,
+            offer_number: 0,
+        }))
     }
 
     /// A full pool evicts its oldest nonce. Coordinators use commitments in order, so that one is

@@ -115,8 +115,10 @@ impl<T> OwnerQueue<T> {
         removed_items
     }
 
-    pub fn remove_coordinator(&mut self, coordinator: &PublicKey) {
+    /// Returns the coordinator's items.
+    pub fn remove_coordinator(&mut self, coordinator: &PublicKey) -> Vec<T> {
         self.coordinators.remove_items(coordinator, |()| true);
-        self.groups.remove(coordinator);
+        let mut groups = self.groups.remove(coordinator).unwrap_or_default();
+        Vec::from_iter(std::iter::from_fn(|| Some(groups.pop()?.1)))
     }
 }

@@ -11,7 +11,7 @@ use frostproof_flow::{Cost, FairQueue, ROUND_COST, compute_cost};
 use frostproof_protocol::{Canonical, Case, CommitmentPackage, Evidence, Hash};
 
 use super::{
-    Output, Signer, VerificationJob, recent_map::RecentMap, scheduler::SLICE_COST,
+    Job, Output, Signer, recent_map::RecentMap, request_queue::MAX_SMALL_COST,
     stored_bundles::ListingNumber,
 };
 use crate::{Keyring, Metrics};
@@ -145,16 +145,16 @@ impl Signer {
         let (owner, cost) = (package.descriptor_hash, compute_cost(package.message.len()));
         // P6: a conflict needs only the header's signature, so its report waits for no large job.
         if let Proof::Case(case) = &proof
-            && cost > SLICE_COST
+            && cost > MAX_SMALL_COST
             && authenticate_header(&self.keyring.manifest, &case.header).is_ok()
         {
             self.record_header(&case.header);
         }
         let queue = match &proof {
-            _ if cost > SLICE_COST && !self.proof_queue.is_job_running => {
+            _ if cost > MAX_SMALL_COST && !self.proof_queue.is_job_running => {
                 return self.start_proof_job(proof);
             }
-            _ if cost > SLICE_COST => &mut self.proof_queue.large_proofs,
+            _ if cost > MAX_SMALL_COST => &mut self.proof_queue.large_proofs,
             // P6: the leader waits only 4 s for a second header, so that waits in no queue.
             Proof::Case(case)
                 if verify_header(&self.keyring.manifest, &case.header, package).is_ok()
@@ -166,7 +166,7 @@ impl Signer {
             Proof::Bundle(..) => &mut self.proof_queue.small_bundles,
         };
         // The leader resends a case until it is answered.
-        if cost <= SLICE_COST && queue.iter_items(&owner).any(|other| *other == proof) {
+        if cost <= MAX_SMALL_COST && queue.iter_items(&owner).any(|other| *other == proof) {
             return;
         }
         if queue.get_total_cost() < MAX_QUEUED_COST {
@@ -199,7 +199,8 @@ impl Signer {
             self.convictions.clone(),
             self.metrics.clone(),
         );
-        let job = VerificationJob::new(
+        let job = Job::new(
+            true,
             move || (proof.run_checks(&keyring, &convictions, &metrics), keyring),
             |signer, (checked, keyring)| {
                 signer.proof_queue.is_job_running = false;
@@ -222,7 +223,7 @@ impl Signer {
                 }
             },
         );
-        self.actions.outputs.push_back(Output::Verify(job));
+        self.actions.outputs.push_back(Output::RunJob(job));
     }
 
     fn apply_proof(&mut self, checked: CheckedProof) {

@@ -1,237 +1,253 @@
-//! Divides the signing thread's time into slices, among coordinators and groups in turn.
+//! Moves quanta of rounds through their two stages of arithmetic, the most urgent class first.
+//!
+//! A quantum holds rounds of any groups and coordinators, and takes one call for each stage. The
+//! audit log is synced between the stages, while the second one runs.
 
-use std::{fmt, sync::Arc};
+use std::sync::Arc;
 
-use frostproof_flow::{Cost, ROUND_COST, compute_cost};
-use frostproof_protocol::{PublicKey, wire::SignRequest};
-use rayon::prelude::*;
+use frostproof_protocol::{PublicKey, wire::TrafficClass};
 
 use super::{
-    Output, Signer, Time,
-    link::get_size_bytes,
-    owner_queue::{Owner, OwnerQueue},
-    verification::{RoundBatch, Verification, verify_messages},
+    Job, JobResult, Output, Signer, Time,
+    jobs::{LIVE_QUANTUM_ROUND_COUNT, Placement, Stage},
+    nonce_pool::MAX_OFFER_SIZE,
+    request_queue::Message,
+    verification::{Verification, verify_messages},
 };
 use crate::Keyring;
 
-/// For each thread. The replies of one slice share a write, and wait for each other.
-pub(super) const SLICE_COST: Cost = 8 * ROUND_COST;
-
-/// The checks of a statement, a case or a bundle whose hashing would take longer than a slice.
-pub struct VerificationJob(Box<dyn FnOnce() -> VerificationResult + Send>);
-
-pub struct VerificationResult(Box<dyn FnOnce(&mut Signer) + Send>);
-
-impl VerificationJob {
-    /// `compute` runs on any thread, and `apply` in [`Signer::handle_verification`].
-    pub(super) fn new<T: Send + 'static>(
-        compute: impl FnOnce() -> T + Send + 'static,
-        apply: impl FnOnce(&mut Signer, T) + Send + 'static,
-    ) -> Self {
-        Self(Box::new(|| {
-            let value = compute();
-            VerificationResult(Box::new(|signer| apply(signer, value)))
-        }))
-    }
-
-    pub fn run(self) -> VerificationResult {
-        self.0()
-    }
-}
-
-impl fmt::Debug for VerificationJob {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("VerificationJob")
-    }
-}
-
-/// Admitted requests before their verification. The requests of one message stay together.
-#[derive(Default)]
-pub(super) struct RequestQueue {
-    /// Set only while `queue` is empty. Most requests arrive alone, and need none of its bookkeeping.
-    first: Option<(Owner, Vec<SignRequest>)>,
-    queue: OwnerQueue<Vec<SignRequest>>,
-    is_job_running: bool,
-    /// Unset if the link that started the job has ended.
-    job_coordinator: Option<PublicKey>,
-    /// All owners wait for the job.
-    is_blocked: bool,
-}
-
-fn compute_total_cost(requests: &[SignRequest]) -> Cost {
-    requests.iter().map(get_size_bytes).map(compute_cost).sum()
-}
-
-impl RequestQueue {
-    pub fn push_requests(&mut self, owner: Owner, requests: Vec<SignRequest>) {
-        let cost = compute_total_cost(&requests);
-        if self.first.is_none() && self.queue.is_empty() && cost <= SLICE_COST {
-            self.first = Some((owner, requests));
-        } else {
-            if let Some((owner, requests)) = self.first.take() {
-                let cost = compute_total_cost(&requests);
-                self.queue.push_item(owner, requests, cost);
-            }
-            self.queue.push_item(owner, requests, cost);
-        }
-        self.is_blocked = false;
-    }
-
-    pub fn requeue_batch(&mut self, batch: RoundBatch) {
-        let requests = batch.rounds.into_iter().map(|round| round.request);
-        self.push_requests(batch.owner, requests.collect());
-    }
-
-    pub fn remove_coordinator(&mut self, coordinator: &PublicKey) {
-        self.first
-            .take_if(|(owner, _)| owner.coordinator == *coordinator);
-        self.queue.remove_coordinator(coordinator);
-        self.job_coordinator.take_if(|other| other == coordinator);
-    }
-
-    fn is_ready(&self) -> bool {
-        self.first.is_some() || !self.queue.is_empty() && !self.is_blocked
-    }
-
-    fn pop_requests(&mut self) -> Option<(Owner, Vec<SignRequest>)> {
-        if self.first.is_some() || self.queue.is_empty() {
-            return self.first.take();
-        }
-        let item = self.queue.pop_item(|_, requests| {
-            !self.is_job_running || compute_total_cost(requests) <= SLICE_COST
-        });
-        self.is_blocked = item.is_none();
-        item
-    }
-}
-
 impl Signer {
-    /// Applies the result of an [`Output::Verify`].
-    pub fn handle_verification(&mut self, now: Time, result: VerificationResult) {
+    /// Applies the result of an [`Output::RunJob`].
+    pub fn handle_job_result(&mut self, now: Time, result: JobResult) {
         self.advance_time(now);
         result.0(self);
+        self.start_audit_sync();
     }
 
-    fn finish_statement_job(
-        &mut self,
-        keyring: &Arc<Keyring>,
-        owner: Owner,
-        requests: Vec<SignRequest>,
-        verification: Verification,
-    ) {
-        let queue = &mut self.request_queue;
-        (queue.is_job_running, queue.is_blocked) = (false, false);
-        if queue.job_coordinator.take().is_none() {
-            return;
-        }
-        if Arc::ptr_eq(keyring, &self.keyring) {
-            self.apply_verification(verification);
-            self.start_audit_sync();
-        } else {
-            queue.push_requests(owner, requests);
-        }
-    }
-
-    /// Returns whether requests wait for a further slice.
-    pub fn has_queued_requests(&self) -> bool {
-        self.request_queue.is_ready()
-    }
-
-    pub(super) fn has_link_work(&self) -> bool {
-        let is_synced = self.evidence_sync.has_synced();
-        self.request_queue.is_ready()
-            || self.share_queue.has_approved_rounds()
-            || self.links.values().any(|link| {
-                link.pool.needs_reserve()
-                    || is_synced && link.pool.has_offer(link.has_pending_rounds())
+    /// Returns whether there are rounds beyond the one quantum that this thread signs next.
+    pub fn has_backlog(&self) -> bool {
+        !self.workers.is_idle()
+            || TrafficClass::ALL.into_iter().any(|class| {
+                self.request_queue.get_round_count(class) > 0
+                    || self.select_placement(class, Stage::Signing) == Some(Placement::Worker)
             })
     }
 
-    /// Runs one slice. Reserves are filled only by a slice that does nothing else, so replies go first.
+    pub(super) fn has_link_work(&self) -> bool {
+        let has_quantum = |class| {
+            [Stage::Signing, Stage::Verification]
+                .into_iter()
+                .any(|stage| self.select_placement(class, stage).is_some())
+        };
+        TrafficClass::ALL.into_iter().any(has_quantum)
+            || self.request_queue.can_start_large_job()
+            || self.links.values().any(|link| link.pool.needs_reserve())
+            || self.list_due_offers().next().is_some()
+    }
+
+    /// Starts all jobs that can start, and runs at most one quantum of each class and stage inline.
+    /// Reserves are filled only by a call that does nothing else, so replies go first.
     pub(super) fn serve_links(&mut self) {
-        let now = self.now.monotonic;
         self.start_large_requests();
-        // An offer that replaces the pool must precede the replacements in this slice's replies.
-        let has_offered = self.evidence_sync.has_synced() && self.send_offers();
-        if has_offered || self.share_queue.has_approved_rounds() || self.request_queue.is_ready() {
-            self.sign_approved_rounds();
-            self.verify_slice();
-        } else if let Some(link) = (self.links.values_mut()).find(|link| link.pool.needs_reserve())
+        self.start_large_job();
+        // An offer that replaces the pool must precede the replacements in the next replies.
+        let has_offered = self.start_offers();
+        let mut has_served = false;
+        for class in TrafficClass::ALL {
+            has_served |= self.serve_class(class, has_served);
+        }
+        if !has_offered
+            && !has_served
+            && let Some(link) = (self.links.values_mut()).find(|link| link.pool.needs_reserve())
         {
-            link.pool.fill_reserve(now, &mut self.nonce_source);
+            (link.pool).fill_reserve(self.now.monotonic, &mut self.nonce_source);
         }
         self.resume_rate_limited_rounds();
         self.start_audit_sync();
     }
 
-    /// Keeps the order of `items`. A single item is not worth waking another thread.
-    pub(super) fn map_in_parallel<T: Send, U: Send>(
+    /// Runs `compute` at `placement`, and then `apply`. A job's rounds must be checked with
+    /// [`Self::has_link_since`].
+    pub(super) fn run_stage<T: Send + 'static>(
+        &mut self,
+        (class, stage, placement): (TrafficClass, Stage, Placement),
+        compute: impl FnOnce() -> T + Send + 'static,
+        apply: impl FnOnce(&mut Signer, T) + Send + 'static,
+    ) {
+        if placement == Placement::Inline {
+            return apply(self, compute());
+        }
+        self.workers.start_job(class, stage);
+        let is_background = class == TrafficClass::Backfill;
+        let job = Job::new(is_background, compute, move |signer, value| {
+            signer.workers.finish_job(class, stage);
+            apply(signer, value);
+        });
+        self.actions.outputs.push_back(Output::RunJob(job));
+    }
+
+    /// Returns whether the link to `peer` is the one that existed at that `started_link_count`.
+    pub(super) fn has_link_since(&self, peer: &PublicKey, started_link_count: u64) -> bool {
+        (self.links.get(peer)).is_some_and(|link| link.index < started_link_count)
+    }
+
+    fn select_placement(&self, class: TrafficClass, stage: Stage) -> Option<Placement> {
+        let round_count = match stage {
+            Stage::Verification => self.request_queue.get_round_count(class),
+            Stage::Signing => self.share_queue.count_approved_rounds(class),
+        };
+        self.workers.select_placement(class, stage, round_count)
+    }
+
+    /// Returns whether `class` had work. Inline, a class that `is_outranked` advances by one message,
+    /// so that it neither starves nor delays the others.
+    fn serve_class(&mut self, class: TrafficClass, is_outranked: bool) -> bool {
+        let mut has_served = false;
+        for stage in [Stage::Signing, Stage::Verification] {
+            while let Some(placement) = self.select_placement(class, stage) {
+                has_served = true;
+                let round_count = match placement {
+                    Placement::Inline if is_outranked => 1,
+                    _ => self.workers.get_quantum_round_count(class),
+                };
+                match stage {
+                    Stage::Signing => self.sign_quantum(class, placement, round_count),
+                    Stage::Verification => self.verify_quantum(class, placement, round_count),
+                }
+                if placement == Placement::Inline {
+                    break;
+                }
+            }
+        }
+        has_served
+    }
+
+    fn verify_quantum(&mut self, class: TrafficClass, placement: Placement, round_count: usize) {
+        let messages = self.request_queue.take_quantum(class, round_count);
+        let task = self.create_verification_task(class, messages);
+        self.run_stage(
+            (class, Stage::Verification, placement),
+            || task.run(),
+            Self::finish_verification,
+        );
+    }
+
+    fn start_large_job(&mut self) {
+        if let Some((class, message)) = self.request_queue.start_large_job() {
+            let task = self.create_verification_task(class, vec![message]);
+            let apply = |signer: &mut Signer, task| {
+                signer.request_queue.finish_large_job();
+                signer.finish_verification(task);
+            };
+            let job = Job::new(true, || task.run(), apply);
+            self.actions.outputs.push_back(Output::RunJob(job));
+        }
+    }
+
+    fn create_verification_task(
         &self,
-        items: Vec<T>,
-        map: impl Fn(T) -> U + Send + Sync,
-    ) -> Vec<U> {
-        match &self.thread_pool {
-            Some(pool) if items.len() > 1 => {
-                pool.install(|| items.into_par_iter().map(map).collect())
-            }
-            _ => items.into_iter().map(map).collect(),
+        class: TrafficClass,
+        items: Vec<Message>,
+    ) -> VerificationTask<Message> {
+        VerificationTask {
+            class,
+            keyring: self.keyring.clone(),
+            started_link_count: self.started_link_count,
+            items,
         }
     }
 
-    /// Returns whether there were any.
-    fn send_offers(&mut self) -> bool {
-        let offers: Vec<_> = (self.links.iter_mut())
-            .filter(|(_, link)| link.pool.has_offer(link.has_pending_rounds()))
-            .map(|(peer, link)| {
-                (
-                    *peer,
-                    link.pool
-                        .create_offer(self.now.monotonic, &mut self.nonce_source),
-                )
+    fn finish_verification(&mut self, task: VerificationTask<Verification>) {
+        let is_keyring_current = Arc::ptr_eq(&task.keyring, &self.keyring);
+        for mut verification in task.items {
+            let coordinator = verification.coordinator;
+            if !self.has_link_since(&coordinator, task.started_link_count) {
+                continue;
+            }
+            if let Some(batch) = &mut verification.batch {
+                batch.class = task.class;
+            }
+            if is_keyring_current {
+                self.apply_verification(verification);
+                continue;
+            }
+            for (request, _) in verification.rejections {
+                self.queue_requests(coordinator, task.class, vec![request]);
+            }
+            if let Some(batch) = verification.batch {
+                self.request_queue.requeue_batch(batch);
+            }
+        }
+    }
+
+    /// Rounds that wait for the policy or the disk leave the cores free.
+    fn has_live_arithmetic(&self) -> bool {
+        [TrafficClass::Single, TrafficClass::Release]
+            .into_iter()
+            .any(|class| {
+                self.request_queue.get_round_count(class) > 0
+                    || self.share_queue.count_approved_rounds(class) > 0
+                    || self.workers.count_jobs(class) > 0
             })
-            .collect();
-        let has_offered = !offers.is_empty();
-        for (peer, offer) in offers {
-            self.send_to_coordinator(peer, offer);
-            self.update_gauges();
-        }
-        has_offered
     }
 
-    fn verify_slice(&mut self) {
-        let thread_count = (self.thread_pool.as_ref()).map_or(1, |pool| pool.current_num_threads());
-        let mut slice = Vec::new();
-        let mut slice_cost = 0;
-        while slice_cost < SLICE_COST * thread_count as Cost
-            && let Some((owner, requests)) = self.request_queue.pop_requests()
-        {
-            let cost = compute_total_cost(&requests);
-            if cost <= SLICE_COST {
-                slice_cost += cost;
-                slice.push((owner, requests));
+    /// Yields each coordinator that is owed commitments which no job generates yet.
+    fn list_due_offers(&self) -> impl Iterator<Item = PublicKey> {
+        let max_ordered_count = self.workers.get_max_job_count().max(1) * MAX_OFFER_SIZE;
+        (self.links.iter())
+            .filter(move |(_, link)| {
+                link.pool
+                    .has_offer(|| link.has_pending_rounds() && self.has_live_arithmetic())
+                    && link.pool.get_ordered_count() < max_ordered_count
+                    && self.evidence_sync.has_synced()
+            })
+            .map(|(peer, _)| *peer)
+    }
+
+    /// Starts one offer for each link that is owed one. Returns whether there was any.
+    fn start_offers(&mut self) -> bool {
+        let peers = Vec::from_iter(self.list_due_offers());
+        for &peer in &peers {
+            let pool = &mut self.links.get_mut(&peer).expect("it is listed").pool;
+            let replaces_pool = pool.must_replace_pool();
+            let order = pool.order_offer(self.now.monotonic, &mut self.nonce_source);
+            let is_inline = replaces_pool
+                || order.get_nonce_count() <= LIVE_QUANTUM_ROUND_COUNT
+                || self.workers.get_max_job_count() == 0;
+            let send_offer = move |signer: &mut Signer, nonces| {
+                if let Some(link) = signer.links.get_mut(&peer)
+                    && let Some(offer) = link.pool.create_offer(signer.now.monotonic, nonces)
+                {
+                    signer.send_to_coordinator(peer, offer);
+                    signer.update_gauges();
+                }
+            };
+            if is_inline {
+                send_offer(self, order.derive_nonces());
             } else {
-                self.request_queue.is_job_running = true;
-                self.request_queue.job_coordinator = Some(owner.coordinator);
-                let (keyring, copies) = (self.keyring.clone(), requests.clone());
-                let job = VerificationJob::new(
-                    move || {
-                        (
-                            verify_messages(&keyring, vec![(owner, copies)]).remove(0),
-                            keyring,
-                        )
-                    },
-                    move |signer, (verification, keyring)| {
-                        signer.finish_statement_job(&keyring, owner, requests, verification)
-                    },
-                );
-                self.actions.outputs.push_back(Output::Verify(job));
+                let job = Job::new(false, || order.derive_nonces(), send_offer);
+                self.actions.outputs.push_back(Output::RunJob(job));
             }
         }
-        let keyring = &*self.keyring;
-        for verification in self.map_in_parallel(slice, |(owner, requests)| {
-            verify_messages(keyring, vec![(owner, requests)]).remove(0)
-        }) {
-            self.apply_verification(verification);
+        !peers.is_empty()
+    }
+}
+
+/// Messages or their verifications, with the state that those depend on.
+struct VerificationTask<T> {
+    class: TrafficClass,
+    keyring: Arc<Keyring>,
+    started_link_count: u64,
+    items: Vec<T>,
+}
+
+impl VerificationTask<Message> {
+    fn run(self) -> VerificationTask<Verification> {
+        VerificationTask {
+            items: verify_messages(&self.keyring, self.items),
+            class: self.class,
+            keyring: self.keyring,
+            started_link_count: self.started_link_count,
         }
     }
 }

@@ -1,18 +1,21 @@
 //! From an approved round to its share, which leaves only once its audit record is durable (P10).
 //!
-//! Approval emits the record, and the next slice computes the share while the disk syncs. The nonce
-//! stays in its pool until then, so a round that waits holds no secret.
+//! Approval emits the record, and the share is computed while the disk syncs. The nonce stays in its
+//! pool until that computation starts, so a round that waits holds no secret.
 
-use std::{mem, sync::Arc};
+use std::{collections::VecDeque, mem, sync::Arc};
 
 use frostproof_protocol::{
     PublicKey, ShareEnvelope, Signed,
-    wire::{DeclineReason, RoundOutcome, SignerToCoordinator},
+    wire::{DeclineReason, RoundOutcome, SignerToCoordinator, TrafficClass},
 };
 
 use super::{
     Signer, Time,
     envelope::create_envelopes,
+    jobs::{Placement, Stage},
+    link::CoordinatorLink,
+    nonce_pool::NonceOrder,
     verification::{AuthorizedStatement, RoundBatch, VerifiedRound},
 };
 use crate::{Cause, Outgoing, SignedRound};
@@ -20,34 +23,48 @@ use crate::{Cause, Outgoing, SignedRound};
 struct ApprovedRound {
     statement: Arc<AuthorizedStatement>,
     round: VerifiedRound,
+    class: TrafficClass,
     /// The audit batch that holds the record of `statement`.
     audit_batch_number: u64,
 }
 
+impl ApprovedRound {
+    /// Beside a burst, the coordinator has only a few commitments for all other groups. Backfill is
+    /// no burst, since it does not end soon.
+    fn can_defer_replacement(&self, link: &CoordinatorLink) -> bool {
+        self.class != TrafficClass::Backfill
+            && link.has_only_rounds_of(&self.round.request.descriptor_hash)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct ShareQueue {
-    approved_rounds: Vec<ApprovedRound>,
+    /// By class.
+    approved_rounds: [VecDeque<ApprovedRound>; TrafficClass::ALL.len()],
     /// Shares that wait for the audit log.
     held_shares: Vec<(ApprovedRound, Signed<ShareEnvelope>)>,
 }
 
 impl ShareQueue {
-    pub fn has_approved_rounds(&self) -> bool {
-        !self.approved_rounds.is_empty()
+    pub fn count_approved_rounds(&self, class: TrafficClass) -> usize {
+        self.approved_rounds[class as usize].len()
     }
 
     pub fn push_batch(&mut self, batch: RoundBatch, audit_batch_number: u64) {
-        self.approved_rounds
-            .extend(batch.rounds.into_iter().map(|round| ApprovedRound {
-                statement: batch.statement.clone(),
-                round,
-                audit_batch_number,
-            }));
+        let rounds = batch.rounds.into_iter().map(|round| ApprovedRound {
+            statement: batch.statement.clone(),
+            round,
+            class: batch.class,
+            audit_batch_number,
+        });
+        self.approved_rounds[batch.class as usize].extend(rounds);
     }
 
     pub fn remove_coordinator(&mut self, coordinator: &PublicKey) {
         let is_kept = |approved: &ApprovedRound| approved.round.get_coordinator() != *coordinator;
-        self.approved_rounds.retain(is_kept);
+        for rounds in &mut self.approved_rounds {
+            rounds.retain(is_kept);
+        }
         self.held_shares.retain(|(approved, _)| is_kept(approved));
     }
 }
@@ -82,47 +99,112 @@ impl Signer {
     }
 
     pub(super) fn start_audit_sync(&mut self) {
-        if self.share_queue.has_approved_rounds() {
+        if (self.share_queue.approved_rounds.iter()).any(|rounds| !rounds.is_empty()) {
             self.flush_audit_records();
         }
     }
 
+    /// Signs all approved rounds before it returns.
     pub(super) fn sign_approved_rounds(&mut self) {
-        let rounds: Vec<_> = (mem::take(&mut self.share_queue.approved_rounds).into_iter())
-            .map(|approved| {
-                let pool = &mut self.get_link(&approved.round.get_coordinator()).pool;
-                (
-                    pool.take_nonce(approved.round.get_own_commitment()),
-                    approved,
-                )
-            })
-            .collect();
-        let keyring = &*self.keyring;
-        let results = self.map_in_parallel(rounds, |(nonce, approved)| {
-            let result = nonce
-                .map(|nonce| create_envelopes(keyring, vec![(&approved.round, nonce)]).remove(0));
-            (approved, result)
-        });
-        for (approved, result) in results {
-            self.metrics.self_checks.inc_by(result.is_some().into());
-            match result {
-                Some(Ok(envelope)) => self.share_queue.held_shares.push((approved, envelope)),
-                Some(Err(error)) => {
-                    let group = approved.statement.group.get_id();
-                    tracing::error!(%group, %error, "withholding a share; the key share in memory or the hardware may be faulty");
-                    self.send_reply(approved, Err(DeclineReason::SelfCheckFailed));
+        for class in TrafficClass::ALL {
+            self.sign_quantum(class, Placement::Inline, usize::MAX);
+        }
+    }
+
+    /// N2: each nonce leaves its pool here, on the state machine's thread, and stays with one round.
+    pub(super) fn sign_quantum(
+        &mut self,
+        class: TrafficClass,
+        placement: Placement,
+        round_count: usize,
+    ) {
+        let round_count = round_count.min(self.share_queue.count_approved_rounds(class));
+        let mut rounds = Vec::with_capacity(round_count);
+        let mut nonces = Vec::with_capacity(round_count);
+        for _ in 0..round_count {
+            let approved = (self.share_queue.approved_rounds[class as usize].pop_front())
+                .expect("the rounds were counted");
+            let (peer, round) = (approved.round.get_coordinator(), &approved.round);
+            match (self.get_link(&peer).pool).take_nonce(round.get_own_commitment()) {
+                Some(nonce) => {
+                    nonces.push(nonce);
+                    rounds.push(approved);
                 }
-                None => {
-                    let round = approved.round;
-                    self.decline_round(
-                        round.get_coordinator(),
-                        &round.request,
-                        DeclineReason::UnknownCommitment,
-                    );
-                }
+                None => self.decline_round(peer, &round.request, DeclineReason::UnknownCommitment),
             }
         }
-        self.release_shares();
+        if rounds.is_empty() {
+            return;
+        }
+        let orders = match placement {
+            Placement::Inline => Vec::new(),
+            Placement::Worker => self.order_replacements(&rounds),
+        };
+        let (keyring, started_link_count) = (self.keyring.clone(), self.started_link_count);
+        let compute = move || {
+            let inputs = rounds.iter().map(|approved| &approved.round).zip(nonces);
+            let envelopes = create_envelopes(&keyring, inputs.collect());
+            let replacements = (orders.into_iter())
+                .map(|(peer, order)| (peer, order.derive_nonces()))
+                .collect::<Vec<_>>();
+            (rounds, envelopes, replacements)
+        };
+        self.run_stage(
+            (class, Stage::Signing, placement),
+            compute,
+            move |signer, (rounds, envelopes, replacements)| {
+                for (peer, nonces) in replacements {
+                    if let Some(link) = signer.links.get_mut(&peer) {
+                        link.pool.extend_reserve(nonces);
+                    }
+                }
+                assert_eq!(rounds.len(), envelopes.len());
+                signer.metrics.self_checks.inc_by(rounds.len() as u64);
+                for (approved, result) in rounds.into_iter().zip(envelopes) {
+                    if signer.has_link_since(&approved.round.get_coordinator(), started_link_count)
+                    {
+                        signer.hold_share(approved, result);
+                    }
+                }
+                signer.release_shares();
+            },
+        );
+    }
+
+    /// Orders the replacements of `rounds` that their replies cannot defer.
+    fn order_replacements(&mut self, rounds: &[ApprovedRound]) -> Vec<(PublicKey, NonceOrder)> {
+        let mut orders = Vec::new();
+        for (peer, link) in &mut self.links {
+            let mut own_rounds =
+                (rounds.iter()).filter(|approved| approved.round.get_coordinator() == *peer);
+            let Some(first) = own_rounds.next() else {
+                continue;
+            };
+            let mut count = 1 + own_rounds.count();
+            if first.can_defer_replacement(link) {
+                count = count
+                    .saturating_sub(link.pool.count_deferrable_replacements(&self.nonce_source));
+            }
+            let order =
+                (link.pool).order_replacements(self.now.monotonic, count, &mut self.nonce_source);
+            orders.extend(order.map(|order| (*peer, order)));
+        }
+        orders
+    }
+
+    fn hold_share(
+        &mut self,
+        approved: ApprovedRound,
+        result: Result<Signed<ShareEnvelope>, frostproof_frost::Error>,
+    ) {
+        match result {
+            Ok(envelope) => self.share_queue.held_shares.push((approved, envelope)),
+            Err(error) => {
+                let group = approved.statement.group.get_id();
+                tracing::error!(%group, %error, "withholding a share; the key share in memory or the hardware may be faulty");
+                self.send_reply(approved, Err(DeclineReason::SelfCheckFailed));
+            }
+        }
     }
 
     fn release_shares(&mut self) {
@@ -146,24 +228,20 @@ impl Signer {
         approved: ApprovedRound,
         result: Result<Signed<ShareEnvelope>, DeclineReason>,
     ) {
-        let ApprovedRound {
-            statement, round, ..
-        } = approved;
-        let peer = round.get_coordinator();
-        let link = self
-            .links
-            .get_mut(&peer)
-            .expect("rounds end with their link");
+        let (statement, round) = (&approved.statement, &approved.round);
+        let (peer, now) = (round.get_coordinator(), self.now.monotonic);
+        let link = (self.links.get_mut(&peer)).expect("rounds end with their link");
         link.release_request(&round.request);
-        // Beside a burst, the coordinator has only a few commitments for all other groups.
-        let is_deferred = result.is_ok()
-            && link.has_only_rounds_of(&round.request.descriptor_hash)
-            && link.pool.defer_replacement(&self.nonce_source);
-        let replacement = match is_deferred {
-            true => None,
-            false => link
-                .pool
-                .create_replacement(self.now.monotonic, &mut self.nonce_source),
+        let replacement = if result.is_err() {
+            link.pool.create_replacement(now, &mut self.nonce_source)
+        } else if approved.can_defer_replacement(link)
+            && link.pool.defer_replacement(&self.nonce_source)
+        {
+            None
+        } else if approved.class == TrafficClass::Single && self.workers.is_idle() {
+            link.pool.create_replacement(now, &mut self.nonce_source)
+        } else {
+            link.pool.take_replacement(now)
         };
         let (outcome, signed_round) = match result {
             Ok(envelope) => {

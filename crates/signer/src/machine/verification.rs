@@ -8,7 +8,7 @@ use frostproof_frost::{KeyShare, Round};
 use frostproof_protocol::{
     Authorization, Canonical, CommitmentPackage, Group, Hash, Name, PackageBuilder, PublicKey,
     RoundHeader, RoundId, Signed,
-    wire::{DeclineReason, SignRequest, WireCommitment},
+    wire::{DeclineReason, SignRequest, TrafficClass, WireCommitment},
 };
 
 use super::owner_queue::Owner;
@@ -57,6 +57,8 @@ impl VerifiedRound {
 /// The rounds of one message. There is at least one.
 pub(super) struct RoundBatch {
     pub owner: Owner,
+    /// Set by the scheduler.
+    pub class: TrafficClass,
     pub statement: Arc<AuthorizedStatement>,
     pub rounds: Vec<VerifiedRound>,
 }
@@ -111,6 +113,7 @@ fn verify_requests(keyring: &Keyring, owner: Owner, requests: Vec<SignRequest>) 
     }
     verification.batch = (!rounds.is_empty()).then_some(RoundBatch {
         owner,
+        class: TrafficClass::Single,
         statement,
         rounds,
     });

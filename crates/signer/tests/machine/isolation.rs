@@ -65,7 +65,7 @@ pub fn finish_only_job(harness: &mut Harness) {
     let [job] = mem::take(harness.held_jobs.as_mut().unwrap())
         .try_into()
         .unwrap();
-    harness.signer.handle_verification(harness.now, job.run());
+    harness.signer.handle_job_result(harness.now, job.run());
     harness.run_until_idle();
 }
 
@@ -449,8 +449,8 @@ fn round_does_not_wait_for_a_backlog_of_small_cases_and_each_share_is_verified_o
         (harness.signer).handle_message(harness.now, gateway_key, message);
     }
     let counters = queue_files(&mut harness, (0, 1), 0..1);
-    assert!(harness.signer.has_queued_requests());
-    while harness.signer.has_queued_requests() {
+    assert!(harness.signer.has_backlog());
+    while harness.signer.has_backlog() {
         harness.signer.handle_timeout(harness.now);
         let verification_count = harness.metrics.share_verifications.get();
         assert!(verification_count < 10, "{verification_count}");

@@ -11,6 +11,7 @@ mod policy;
 mod rounds;
 mod scheduling;
 mod stored_bundles;
+mod workers;
 
 use std::sync::Arc;
 

@@ -128,20 +128,3 @@ fn sets_no_timer_but_nonce_expiry_when_idle() {
     let idle_duration = harness.signer.get_next_timeout().unwrap() - harness.now.monotonic;
     assert!(idle_duration > Duration::from_secs(440));
 }
-
-#[test]
-fn worker_threads_produce_the_same_envelopes() {
-    let [sequential, parallel] = [None, Some(3)].map(|thread_count| {
-        let build_pool = |count| rayon::ThreadPoolBuilder::new().num_threads(count).build();
-        let options = SignerOptions {
-            thread_pool: thread_count.map(|count| build_pool(count).unwrap()),
-            ..SignerOptions::default()
-        };
-        let mut harness = Harness::start(create_peers(1), options);
-        queue_backlog(&mut harness);
-        harness.run_until_idle();
-        harness.replies.iter().map(expect_share).collect::<Vec<_>>()
-    });
-    assert_eq!(sequential.len(), 100);
-    assert_eq!(sequential, parallel);
-}

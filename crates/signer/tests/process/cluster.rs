@@ -117,6 +117,8 @@ pub struct Cluster {
     pub coordinator: Listener,
     pub gateway: Listener,
     pub pool: VecDeque<WireCommitment>,
+    /// Received, and not yet returned.
+    outcomes: VecDeque<RoundOutcome>,
     pub program: PathBuf,
     process: Option<(Child, mpsc::UnboundedReceiver<String>)>,
     directory: TempDir,
@@ -147,6 +149,7 @@ impl Cluster {
             gateway: Listener::start(&peers.deployment.gateway_keys[0], gateway),
             peers,
             pool: VecDeque::new(),
+            outcomes: VecDeque::new(),
             program: env!("CARGO_BIN_EXE_frostproof-signer").into(),
             process: None,
             directory: tempfile::tempdir().unwrap(),
@@ -230,6 +233,7 @@ impl Cluster {
     pub async fn accept_pool(&mut self) {
         self.coordinator.accept_link().await;
         self.pool.clear();
+        self.outcomes.clear();
         assert_eq!(self.receive_message().await, None);
     }
 
@@ -270,20 +274,29 @@ impl Cluster {
 
     /// Adds the message's commitments to the pool, and returns its outcome if it is a reply.
     pub async fn receive_message(&mut self) -> Option<RoundOutcome> {
-        match decode_message(&self.coordinator.receive_frame().await).unwrap() {
-            SignerToCoordinator::Commitments { commitments, .. } => self.pool.extend(commitments),
-            SignerToCoordinator::Reply {
-                outcome,
-                replacement,
-                ..
-            } => {
-                self.pool.extend(replacement);
-                return Some(outcome);
+        if self.outcomes.is_empty() {
+            match decode_message(&self.coordinator.receive_frame().await).unwrap() {
+                SignerToCoordinator::Commitments { commitments, .. } => {
+                    self.pool.extend(commitments);
+                }
+                SignerToCoordinator::Reply {
+                    outcome,
+                    replacement,
+                    ..
+                } => {
+                    self.pool.extend(replacement);
+                    self.outcomes.push_back(outcome);
+                }
+                SignerToCoordinator::Replies(replies) => {
+                    for reply in replies {
+                        self.pool.extend(reply.replacement);
+                        self.outcomes.push_back(reply.outcome);
+                    }
+                }
+                SignerToCoordinator::Pong { .. } | SignerToCoordinator::DeclineStatus(_) => {}
             }
-            SignerToCoordinator::Pong { .. } | SignerToCoordinator::DeclineStatus(_) => {}
-            SignerToCoordinator::Replies(_) => unreachable!("the signer sends single replies"),
         }
-        None
+        self.outcomes.pop_front()
     }
 
     pub async fn request_share(&mut self, group_index: usize, file_name: &str) -> RoundOutcome {

@@ -1,0 +1,144 @@
+//! Arithmetic that runs on another thread, and the choice of the thread for each quantum of rounds.
+
+use std::fmt;
+
+use frostproof_protocol::wire::TrafficClass;
+
+use super::Signer;
+
+/// The rounds in one quantum of live traffic. The cost per round falls steeply up to this many.
+pub(super) const LIVE_QUANTUM_ROUND_COUNT: usize = 16;
+/// No live round waits for a worker's quantum of backfill, so it can be longer.
+const BACKFILL_QUANTUM_ROUND_COUNT: usize = 128;
+/// Without workers, a round waits for a quantum of other rounds before each of its stages.
+const SINGLE_THREAD_QUANTUM_ROUND_COUNT: usize = 8;
+
+/// A computation that needs none of the signer's state.
+pub struct Job {
+    compute: Box<dyn FnOnce() -> JobResult + Send>,
+    is_background: bool,
+}
+
+pub struct JobResult(pub(super) Box<dyn FnOnce(&mut Signer) + Send>);
+
+impl Job {
+    /// `compute` runs on any thread, and `apply` in [`Signer::handle_job_result`].
+    pub(super) fn new<T: Send + 'static>(
+        is_background: bool,
+        compute: impl FnOnce() -> T + Send + 'static,
+        apply: impl FnOnce(&mut Signer, T) + Send + 'static,
+    ) -> Self {
+        let compute = Box::new(|| {
+            let value = compute();
+            JobResult(Box::new(|signer| apply(signer, value)))
+        });
+        Self {
+            compute,
+            is_background,
+        }
+    }
+
+    /// Returns whether the job's thread should have a lower priority than live rounds.
+    pub fn is_background(&self) -> bool {
+        self.is_background
+    }
+
+    pub fn run(self) -> JobResult {
+        (self.compute)()
+    }
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Job")
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Stage {
+    Verification,
+    Signing,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Placement {
+    /// On the state machine's thread.
+    Inline,
+    Worker,
+}
+
+/// Counts the running jobs of rounds. Each class has its own limit, so that none waits for another's
+/// jobs, and a coordinator that lies about the class takes no job from another class (P9).
+pub(super) struct Workers {
+    /// 0 runs all rounds inline.
+    max_job_count: usize,
+    /// By class and stage.
+    job_counts: [[usize; 2]; TrafficClass::ALL.len()],
+}
+
+impl Workers {
+    pub fn new(max_job_count: usize) -> Self {
+        Self {
+            max_job_count,
+            job_counts: Default::default(),
+        }
+    }
+
+    pub fn get_max_job_count(&self) -> usize {
+        self.max_job_count
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.job_counts
+            .as_flattened()
+            .iter()
+            .all(|count| *count == 0)
+    }
+
+    pub fn count_jobs(&self, class: TrafficClass) -> usize {
+        self.job_counts[class as usize].iter().sum()
+    }
+
+    pub fn get_quantum_round_count(&self, class: TrafficClass) -> usize {
+        match class {
+            _ if self.max_job_count == 0 => SINGLE_THREAD_QUANTUM_ROUND_COUNT,
+            TrafficClass::Backfill => BACKFILL_QUANTUM_ROUND_COUNT,
+            _ => LIVE_QUANTUM_ROUND_COUNT,
+        }
+    }
+
+    /// Returns where the next quantum of `round_count` waiting rounds runs, or `None` if it waits for
+    /// the end of a job.
+    pub fn select_placement(
+        &self,
+        class: TrafficClass,
+        stage: Stage,
+        round_count: usize,
+    ) -> Option<Placement> {
+        let job_count = self.count_jobs(class);
+        let quantum_round_count = self.get_quantum_round_count(class);
+        // A few single requests take less time here than the wake-ups of another thread.
+        let is_short =
+            class == TrafficClass::Single && job_count == 0 && round_count <= quantum_round_count;
+        // Backfill accumulates while a job of its stage runs, as bytes do in Nagle's algorithm.
+        let is_accumulating = class == TrafficClass::Backfill
+            && self.job_counts[class as usize][stage as usize] > 0
+            && round_count < quantum_round_count;
+        if round_count == 0 {
+            None
+        } else if is_short || self.max_job_count == 0 {
+            Some(Placement::Inline)
+        } else {
+            (job_count < self.max_job_count && !is_accumulating).then_some(Placement::Worker)
+        }
+    }
+
+    pub fn start_job(&mut self, class: TrafficClass, stage: Stage) {
+        self.job_counts[class as usize][stage as usize] += 1;
+    }
+
+    pub fn finish_job(&mut self, class: TrafficClass, stage: Stage) {
+        let count = &mut self.job_counts[class as usize][stage as usize];
+        *count = count.checked_sub(1).expect("the job was started");
+    }
+}
