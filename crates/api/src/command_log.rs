@@ -1,7 +1,9 @@
 //! What the API needs from the replicated log.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use frostproof_replication::{Replica, Status};
+use frostproof_replication::{Replica, Route, Status};
 use futures::future::BoxFuture;
 
 /// The log cannot serve the call now. The outcome of a proposal is unknown.
@@ -18,6 +20,13 @@ pub trait CommandLog: Send + Sync + 'static {
     fn read_barrier(&self) -> BoxFuture<'_, Result<(), LogError>>;
 
     fn get_status(&self) -> Status;
+
+    /// A log that has no distances between its replicas ignores it.
+    fn record_call(&self, _client_round_trips: &[(usize, Duration)]) {}
+
+    fn get_route(&self) -> Option<Route> {
+        None
+    }
 }
 
 impl CommandLog for Replica {
@@ -35,5 +44,13 @@ impl CommandLog for Replica {
 
     fn get_status(&self) -> Status {
         Replica::get_status(self)
+    }
+
+    fn record_call(&self, client_round_trips: &[(usize, Duration)]) {
+        Replica::record_call(self, client_round_trips);
+    }
+
+    fn get_route(&self) -> Option<Route> {
+        Replica::get_route(self)
     }
 }

@@ -37,6 +37,7 @@ mod request_view;
 mod response_meter;
 mod returned_enrollments;
 mod routes;
+mod routing;
 mod serve_error;
 mod server;
 mod threads;

@@ -35,6 +35,8 @@ pub struct Config {
     /// Until an admin sets a retention period, requests are deleted after the longest of the gateways'
     /// values, and never if one gateway has none.
     pub retention_days: Option<NonZeroU32>,
+    /// This gateway leads unless requests would wait less under another by more than this.
+    pub leader_preference_ms: Option<u16>,
     #[serde(default)]
     pub log: LogConfig,
     #[serde(default)]

@@ -72,7 +72,6 @@ pub struct ReplicaConfig {
     pub settings: ReplicaSettings,
 }
 
-/// The defaults suit replicas with round trips of up to 100 ms between them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReplicaSettings {
     /// A peer that sends no heartbeat for this long, plus its round trip, counts as failed.
@@ -85,6 +84,8 @@ pub struct ReplicaSettings {
     /// leader. It covers a leader whose Raft task is blocked.
     /// A leader accepts no command if the round trip to its majority is longer than this.
     pub leader_lease: Duration,
+    /// This replica leads unless requests would wait less under another by more than this.
+    pub leader_preference: Duration,
     /// How long a proposal or read barrier is retried.
     pub request_timeout: Duration,
     /// The length of the log that is kept after it was applied.
@@ -103,6 +104,7 @@ impl Default for ReplicaSettings {
             min_failure_timeout: Duration::from_millis(50),
             max_failure_timeout: Duration::from_millis(500),
             leader_lease: Duration::from_millis(1200),
+            leader_preference: Duration::ZERO,
             request_timeout: Duration::from_secs(5),
             retained_log_bytes: 128 << 20,
             max_log_bytes: 1 << 30,

@@ -1,5 +1,6 @@
 //! What every replica tells every other one, apart from Raft.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -22,6 +23,30 @@ pub(crate) struct Heartbeat {
     pub state: ReplicaState,
     /// Empty unless the receiver is the sender's leader.
     pub follower_report: Bytes,
+    /// `None` from release 0.3.0. It travels in `Request::PlacementHeartbeat`.
+    #[borsh(skip)]
+    pub placement: Option<PlacementReport>,
+}
+
+/// What the others need to compute a request's wait if the sender led.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PlacementReport {
+    /// The part of `delay_us` that is the least round trip to a majority.
+    pub quorum_round_trip_us: u32,
+    /// `None` if the application could not work under this leader.
+    pub signing_delay_us: Option<u32>,
+    pub preference_us: u32,
+    /// It has not just recovered, and has not lost the leadership too recently.
+    pub is_stable: bool,
+    pub calls: CallSample,
+}
+
+/// The calls that the sender has received since its last heartbeat.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CallSample {
+    pub call_count: u32,
+    /// By node id: what that replica is farther from each call's client than the nearest one is.
+    pub delay_sums_us: BTreeMap<u64, u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

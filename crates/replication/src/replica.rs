@@ -10,7 +10,7 @@ use frostproof_transport::{
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::error::{CallError, STOPPED_CAUSE, describe_send_error};
-use crate::failover::{FailoverHandle, HandoverCause, HandoverPriority};
+use crate::failover::{FailoverHandle, HandoverCause, HandoverPriority, Route};
 use crate::headers::HeaderTable;
 use crate::history::History;
 use crate::membership::PeerList;
@@ -307,6 +307,24 @@ impl Replica {
     pub fn request_leadership_transfer(&self, successor_index: usize, priority: HandoverPriority) {
         self.failover
             .request_handover(HandoverCause::Requested(successor_index, priority));
+    }
+
+    /// Counts a client's call toward the leader's placement. `client_round_trips` are those that the
+    /// client has reported, by node id.
+    pub fn record_call(&self, client_round_trips: &[(usize, Duration)]) {
+        self.failover.record_call(client_round_trips);
+    }
+
+    /// Sets what the application's own round trips would add to a call if this replica led, without
+    /// any queueing. With `None`, the leadership is not placed here.
+    pub fn set_signing_delay(&self, delay: Option<Duration>) {
+        self.failover.set_signing_delay(delay);
+    }
+
+    /// Returns `None` without a leader.
+    pub fn get_route(&self) -> Option<Route> {
+        let leader_index = self.status.receiver.borrow().leader_index?;
+        self.failover.get_route(leader_index)
     }
 
     /// Sends `report` to the leader with every heartbeat from now on, so keep it under 1 KiB.

@@ -26,6 +26,7 @@ use crate::{
     problem::{ErrorCode, Problem},
     request_body::{NewRequest, split_batch},
     request_view::RequestView,
+    routing::RecordedCall,
 };
 
 const MAX_BATCH_BODY_BYTES: usize = 64 << 20;
@@ -74,7 +75,7 @@ struct EncodedChunk {
 ///
 /// Items succeed or fail independently. `wait` applies to the whole batch.
 #[utoipa::path(
-    post, path = "/v1/batches", tag = "requests", params(WaitQuery), request_body = openapi::Batch,
+    post, path = "/v1/batches", tag = "requests", params(WaitQuery, RecordedCall), request_body = openapi::Batch,
     responses((status = 200, description = "One result for each item", body = BatchResults), (status = 413)),
 )]
 pub(super) async fn submit_batch(
@@ -82,6 +83,7 @@ pub(super) async fn submit_batch(
     State(memory): State<Arc<CallMemory>>,
     State(metrics): State<ApiMetrics>,
     submitter: Submitter,
+    _: RecordedCall,
     query: Result<Query<WaitQuery>, Problem>,
     body: Body,
 ) -> Result<Response, Problem> {

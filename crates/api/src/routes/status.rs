@@ -20,6 +20,7 @@ use crate::{
     command_log::CommandLog,
     local_state::LocalState,
     problem::{ErrorCode, Problem},
+    routing::build_route_headers,
 };
 
 /// Counts cover only the groups in the token's scope, and their members.
@@ -205,14 +206,20 @@ pub(super) async fn get_health() -> &'static str {
 /// Check that this gateway has joined the cluster and knows a leader
 #[utoipa::path(
     get, path = "/readyz", tag = "operations", security(()),
-    responses((status = 200, description = "Ready", body = String), (status = 503)),
+    responses(
+        (status = 200, description = "Ready", body = String, headers(
+            ("frostproof-gateway-id" = u64, description = "This gateway's id in a submission's `frostproof-round-trips-ms`"),
+            ("frostproof-leader-round-trip-ms" = u64, description = "From this gateway to the leader"),
+        )),
+        (status = 503),
+    ),
 )]
 pub(super) async fn get_readiness(
     State(state): State<Arc<LocalState>>,
     State(log): State<Arc<dyn CommandLog>>,
-) -> Result<&'static str, Problem> {
+) -> Result<impl IntoResponse, Problem> {
     match describe_unreadiness(&log.get_status()).or_else(|| state.editions.get_load_failure()) {
-        None => Ok("ready\n"),
+        None => Ok((log.get_route().map(build_route_headers), "ready\n")),
         Some(cause) => Err(Problem::from_unavailable(format!(
             "this gateway is not ready: {cause}"
         ))),

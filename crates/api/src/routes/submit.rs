@@ -23,6 +23,7 @@ use crate::{
     problem::Problem,
     request_body::NewRequest,
     request_view::RequestView,
+    routing::RecordedCall,
 };
 
 /// Base64 adds a third, and some JSON encoders escape each `/` in it.
@@ -46,7 +47,7 @@ pub(crate) struct SubmissionParts {
         ("group" = String, Path),
         ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 512,
             description = "Scoped to the group. A retry with the same key returns the same request."),
-        WaitQuery,
+        WaitQuery, RecordedCall,
     ),
     request_body = openapi::NewRequest,
     responses(
@@ -59,6 +60,7 @@ pub(crate) struct SubmissionParts {
 pub(super) async fn submit_request(
     State(parts): State<Arc<SubmissionParts>>,
     submitter: Submitter,
+    _: RecordedCall,
     group: Result<Path<String>, Problem>,
     query: Result<Query<WaitQuery>, Problem>,
     headers: HeaderMap,

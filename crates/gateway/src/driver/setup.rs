@@ -1,6 +1,6 @@
 //! Loads a gateway's files, and creates the cluster.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail};
 use frostproof_api::{create_admin_token_command, generate_token};
@@ -133,6 +133,9 @@ pub(super) fn build_replica_config(
         settings: ReplicaSettings {
             // The other half lets pending requests finish after admission has stopped.
             reserved_disk_bytes: config.http.admission.min_free_disk_bytes / 2,
+            leader_preference: Duration::from_millis(
+                config.leader_preference_ms.unwrap_or(0).into(),
+            ),
             ..ReplicaSettings::default()
         },
     })

@@ -18,20 +18,51 @@ const IGNORED_PERIOD_COUNT: usize = 3;
 /// A leader that stays slow for this long has no peak, but a fault or too little capacity.
 const MAX_PEAK_DURATION: Duration = Duration::from_secs(5);
 
-/// Covers one leadership.
+/// If the successor of a slow leader is slow as well, the load is the cause and transfers only add to
+/// it. So it has a fault only after it has been fast for `MAX_PEAK_DURATION`, or after this long.
+const MAX_HOLD_DURATION: Duration = Duration::from_mins(5);
+
 #[derive(Default)]
 pub(super) struct DelayHistory {
-    /// The start and the highest excess of each period, newest first.
+    /// The start and the highest excess of each period of this leadership, newest first.
     periods: VecDeque<(Duration, Duration)>,
     excess: Duration,
     slow_since: Option<Duration>,
+    /// Set after a slow leader's transfer.
+    hold: Option<Hold>,
+}
+
+struct Hold {
+    started_at: Duration,
+    last_slow_at: Duration,
 }
 
 impl DelayHistory {
-    /// `excess` is the leader's delay less that of its fastest follower.
-    pub fn record_excess(&mut self, now: Duration, excess: Duration, is_slow: bool) {
-        self.excess = excess;
+    pub fn start_hold(&mut self, now: Duration) {
+        self.hold = Some(Hold {
+            started_at: now,
+            last_slow_at: now,
+        });
+    }
+
+    pub fn record_speed(&mut self, now: Duration, is_slow: bool) {
         self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
+        self.hold.take_if(|hold| {
+            if is_slow {
+                hold.last_slow_at = now;
+            }
+            now >= (hold.last_slow_at + MAX_PEAK_DURATION).min(hold.started_at + MAX_HOLD_DURATION)
+        });
+    }
+
+    pub fn clear_periods(&mut self) {
+        self.periods.clear();
+        self.slow_since = None;
+    }
+
+    /// `excess` is the leader's queueing less that of its fastest follower.
+    pub fn record_excess(&mut self, now: Duration, excess: Duration) {
+        self.excess = excess;
         match self.periods.front_mut() {
             Some((start, peak)) if now < *start + WINDOW_DURATION => *peak = excess.max(*peak),
             _ => {
@@ -41,13 +72,14 @@ impl DelayHistory {
         }
     }
 
-    /// Returns whether the load explains the current excess. It explains none above `max_excess`,
-    /// and any other while the leadership has no past.
-    pub fn is_load_peak(&self, now: Duration, max_excess: Duration) -> bool {
+    /// Returns whether the load explains the current excess. Outside a hold, it explains none above
+    /// `max_excess`, and any other while the leadership has no past.
+    pub fn is_load(&self, now: Duration, max_excess: Duration) -> bool {
         let past_periods = self.periods.iter().skip(IGNORED_PERIOD_COUNT);
         let past_peak = past_periods.map(|(_, peak)| *peak).max();
-        self.excess <= max_excess
-            && past_peak.is_none_or(|peak| self.excess <= peak * PEAK_MULTIPLIER)
-            && (self.slow_since).is_none_or(|since| now < since + MAX_PEAK_DURATION)
+        self.hold.is_some()
+            || self.excess <= max_excess
+                && past_peak.is_none_or(|peak| self.excess <= peak * PEAK_MULTIPLIER)
+                && (self.slow_since).is_none_or(|since| now < since + MAX_PEAK_DURATION)
     }
 }

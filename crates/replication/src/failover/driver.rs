@@ -158,13 +158,19 @@ impl FailoverDriver<'_> {
             .map(|(index, peer)| (*index, is_connected(peer)))
             .collect();
         monitor.handle_tick(now, local, &links);
+        monitor.collect_calls(self.handle.calls.try_lock().as_deref_mut());
         let action = monitor.poll_action(now, local);
         for (index, peer) in peers {
             if is_connected(peer)
-                && let Some(heartbeat) = monitor.build_heartbeat(now, *index)
+                && let Some(mut heartbeat) = monitor.build_heartbeat(now, *index)
             {
-                peer.control
-                    .try_send_notification(&Request::Heartbeat(heartbeat));
+                let request = match heartbeat.placement.take() {
+                    Some(report) if peer.control.get_feature_version() >= 4 => {
+                        Request::PlacementHeartbeat(heartbeat, report)
+                    }
+                    _ => Request::Heartbeat(heartbeat),
+                };
+                peer.control.try_send_notification(&request);
             }
         }
         action

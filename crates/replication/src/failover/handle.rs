@@ -7,12 +7,23 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::client_delays::CallRecorder;
 use super::handover::HandoverCause;
-use super::monitor::ClusterMonitor;
+use super::monitor::{ClusterMonitor, convert_to_us};
 use crate::config::ReplicaConfig;
 use crate::heartbeat::Heartbeat;
 
+/// What a client needs to select a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Route {
+    pub node_id: usize,
+    /// Without queueing. Zero on the leader.
+    pub leader_round_trip: Duration,
+}
+
 pub(crate) struct FailoverHandle {
+    /// Apart from the monitor, so that a caller's thread that is preempted delays no heartbeat.
+    pub(super) calls: Mutex<CallRecorder>,
     pub(super) monitor: Mutex<ClusterMonitor>,
     /// Makes the driver poll the monitor before its next tick.
     pub(super) poll_request: Notify,
@@ -23,8 +34,11 @@ impl FailoverHandle {
     pub fn new(config: &ReplicaConfig) -> Self {
         let settings = &config.settings;
         let timeout_range = settings.min_failure_timeout..=settings.max_failure_timeout;
+        let mut monitor = ClusterMonitor::new(config.node_index, timeout_range);
+        monitor.placement_report.preference_us = convert_to_us(settings.leader_preference);
         Self {
-            monitor: Mutex::new(ClusterMonitor::new(config.node_index, timeout_range)),
+            calls: Mutex::default(),
+            monitor: Mutex::new(monitor),
             poll_request: Notify::new(),
             started_at: Instant::now(),
         }
@@ -61,6 +75,22 @@ impl FailoverHandle {
     pub fn request_handover(&self, cause: HandoverCause) {
         self.monitor.lock().request_handover(cause);
         self.poll_request.notify_one();
+    }
+
+    pub fn record_call(&self, client_round_trips: &[(usize, Duration)]) {
+        self.calls.lock().record_call(client_round_trips);
+    }
+
+    pub fn get_route(&self, leader_index: usize) -> Option<Route> {
+        let calls = self.calls.lock();
+        Some(Route {
+            node_id: calls.node_index,
+            leader_round_trip: *calls.round_trips.get(&leader_index)?,
+        })
+    }
+
+    pub fn set_signing_delay(&self, delay: Option<Duration>) {
+        self.monitor.lock().placement_report.signing_delay_us = delay.map(convert_to_us);
     }
 
     pub fn set_follower_report(&self, report: Bytes) {

@@ -11,11 +11,6 @@ const MAX_TERM_BACKOFF: Duration = Duration::from_secs(32);
 /// An urgent request waits for this fraction of that time, so at most `MIN_TERM_DURATION`.
 const URGENT_BACKOFF_DIVISOR: u32 =
     (MAX_TERM_BACKOFF.as_secs() / MIN_TERM_DURATION.as_secs()) as u32;
-/// If the successor is slow as well, the load on a leader is the cause and handovers only add to it.
-/// So it hands over for slowness only after it has been fast for this long.
-const REQUIRED_FAST_DURATION: Duration = Duration::from_secs(5);
-/// A successor that is never fast may have a fault of its own, and hands over after this long.
-const MAX_HOLD_DURATION: Duration = Duration::from_mins(5);
 
 /// Decides how long after the last handover a requested one may start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,23 +27,16 @@ pub(crate) enum HandoverCause {
     DiskBlocked,
     /// By the application or a membership change, with the successor's node index.
     Requested(usize, HandoverPriority),
-    Slow,
+    /// Requests would wait less under the successor.
+    Placement,
 }
 
 #[derive(Default)]
 pub(super) struct Handover {
-    /// Set while this replica may not pass on a leadership for slowness. Each replica sets it at a
-    /// handover, since a handover that takes too long ends in an election.
-    hold: Option<Hold>,
     /// The time of the last handover between any replicas, and the minimum term after it.
     backoff: Option<(Duration, Duration)>,
     /// The leadership that this replica has given up, and when.
     resignation: Option<(Ballot, Duration)>,
-}
-
-struct Hold {
-    started_at: Duration,
-    last_slow_at: Duration,
 }
 
 impl Handover {
@@ -56,25 +44,11 @@ impl Handover {
         let recent = (self.backoff).filter(|(at, _)| now < *at + MAX_TERM_BACKOFF * 2);
         let duration = recent.map_or(MIN_TERM_DURATION, |(_, duration)| duration * 2);
         self.backoff = Some((now, duration.min(MAX_TERM_BACKOFF)));
-        self.hold = Some(Hold {
-            started_at: now,
-            last_slow_at: now,
-        });
-    }
-
-    pub fn record_speed(&mut self, now: Duration, is_slow: bool) {
-        self.hold.take_if(|hold| {
-            if is_slow {
-                hold.last_slow_at = now;
-            }
-            now >= (hold.last_slow_at + REQUIRED_FAST_DURATION)
-                .min(hold.started_at + MAX_HOLD_DURATION)
-        });
     }
 
     pub fn is_allowed(&self, now: Duration, cause: HandoverCause) -> bool {
         match cause {
-            HandoverCause::Shutdown | HandoverCause::DiskBlocked => true,
+            HandoverCause::Shutdown | HandoverCause::DiskBlocked | HandoverCause::Placement => true,
             HandoverCause::Requested(_, priority) => {
                 let divisor = match priority {
                     HandoverPriority::Normal => 1,
@@ -82,7 +56,6 @@ impl Handover {
                 };
                 (self.backoff).is_none_or(|(at, duration)| now >= at + duration / divisor)
             }
-            HandoverCause::Slow => self.hold.is_none(),
         }
     }
 

@@ -5,30 +5,26 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use frostproof_flow::{MAX_FSYNC_TIME, compute_outlier_threshold, compute_timeout_limit};
+use frostproof_flow::{MAX_FSYNC_TIME, compute_timeout_limit};
 
-use super::delay_history::DelayHistory;
+use super::client_delays::{CallRecorder, ClientDelays};
 use super::election::ElectionTimer;
 use super::handover::{Handover, HandoverCause};
+use super::outlier::{OutlierFilter, is_outlier};
 use super::peer_monitor::PeerMonitor;
+use super::placement::{Candidate, Leadership, Placement, list_best_candidates};
 use super::sample_window::WINDOW_DURATION;
+use super::stability::{RECONNECT_DURATION, Stability};
 use super::storage_monitor::{StorageMonitor, StorageSample};
-use crate::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, ReplicaState};
+use crate::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, PlacementReport, ReplicaState};
 use crate::types::{LogId, Vote};
 
-/// The delays are sampled once per heartbeat, so a smaller difference can be a rounding error.
-const OUTLIER_MARGIN: Duration = HEARTBEAT_INTERVAL.saturating_mul(2);
-/// When all replicas slow down together, the first to notice is an outlier until the others'
-/// measurements arrive.
-const MIN_OUTLIER_DURATION: Duration = Duration::from_millis(200);
-/// Covers the longest reconnect backoff of a signer, and its handshake.
-const RECONNECT_DURATION: Duration = Duration::from_secs(3);
+pub(super) fn convert_to_us(duration: Duration) -> u32 {
+    duration.as_micros().try_into().unwrap_or(u32::MAX)
+}
 
-/// An outlier also has twice the fastest delay, since delays vary widely when all are long.
-fn is_outlier(delay: Option<Duration>, others: &[Duration]) -> bool {
-    let fastest = others.iter().copied().min().unwrap_or_default();
-    let threshold = compute_outlier_threshold(others.iter().copied(), fastest + OUTLIER_MARGIN);
-    (delay.zip(threshold)).is_some_and(|(delay, threshold)| delay > threshold)
+fn convert_from_us(duration_us: u32) -> Duration {
+    Duration::from_micros(duration_us.into())
 }
 
 fn is_quorum(local: &LocalState, is_included: impl Fn(usize) -> bool) -> bool {
@@ -75,9 +71,12 @@ pub(super) struct ClusterMonitor {
     lowest_delay: Option<Duration>,
     /// Zero while no quorum is reachable.
     pub quorum_round_trip: Duration,
-    delay_history: DelayHistory,
-    outlier_since: Option<Duration>,
-    slow_until: Duration,
+    outlier: OutlierFilter,
+    client_delays: ClientDelays,
+    stability: Stability,
+    placement: Placement,
+    pub placement_report: PlacementReport,
+    last_tick_at: Duration,
     last_led_at: Option<Duration>,
     /// When this replica's current leadership began.
     elected_at: Option<Duration>,
@@ -106,9 +105,15 @@ impl ClusterMonitor {
             delay: None,
             lowest_delay: None,
             quorum_round_trip: Duration::ZERO,
-            delay_history: DelayHistory::default(),
-            outlier_since: None,
-            slow_until: Duration::ZERO,
+            outlier: OutlierFilter::default(),
+            client_delays: ClientDelays::default(),
+            stability: Stability::default(),
+            placement: Placement::default(),
+            placement_report: PlacementReport {
+                signing_delay_us: Some(0),
+                ..PlacementReport::default()
+            },
+            last_tick_at: Duration::ZERO,
             last_led_at: None,
             elected_at: None,
             claim_ends_at: Duration::ZERO,
@@ -128,6 +133,9 @@ impl ClusterMonitor {
     ) -> bool {
         let is_pre_vote = !heartbeat.state.has_leader;
         if let Some(peer) = self.peers.get_mut(&peer_index) {
+            if let Some(report) = &heartbeat.placement {
+                self.client_delays.record_sample(&report.calls);
+            }
             peer.handle_heartbeat(now, heartbeat);
         }
         is_pre_vote && !self.has_leader()
@@ -136,6 +144,7 @@ impl ClusterMonitor {
     /// The leader has named its successor, which it tells every voter.
     pub fn handle_succession(&mut self, now: Duration) {
         self.handover.record_handover(now);
+        self.placement.record_transfer(now, &self.list_candidates());
     }
 
     /// The next `poll_action` serves the request or drops it. `Shutdown` is permanent.
@@ -155,34 +164,150 @@ impl ClusterMonitor {
         for &(peer_index, is_connected) in links {
             (self.peers.entry(peer_index))
                 .or_insert_with(|| PeerMonitor::new(now, self.timeout_range.clone()))
-                .handle_tick(now, is_connected);
+                .handle_tick(now, is_connected, local.is_leader);
         }
         let committed_end_index = (self.iter_peer_states())
             .map(|(_, state)| state.committed_end_index)
             .fold(local.committed_end_index, u64::max);
         (self.storage).record_sample(now, local.storage, committed_end_index);
-        self.delay = (self
-            .compute_quorum_delay(local)
-            .zip(self.storage.get_delay()))
-        .map(|(network_delay, storage_delay)| network_delay + storage_delay);
+        // The leader's region may be lost as a whole, and its replicas time out at different times.
+        let has_lost_leader =
+            !local.is_leader && !self.is_reachable(local.vote.ballot.node_id as usize);
+        let link = (self.select_quorum_link(local, has_lost_leader))
+            .or_else(|| self.select_quorum_link(local, false));
+        self.delay = (link.zip(self.storage.get_delay()))
+            .map(|((network_delay, _), storage_delay)| network_delay + storage_delay);
+        self.placement_report.quorum_round_trip_us =
+            link.map_or(0, |(_, round_trip)| convert_to_us(round_trip));
         self.lowest_delay = self.lowest_delay.into_iter().chain(self.delay).min();
         self.quorum_round_trip = self.compute_quorum_round_trip(local).unwrap_or_default();
-        let peer_delays = self.list_peer_delays();
-        self.outlier_since =
-            is_outlier(self.delay, &peer_delays).then(|| self.outlier_since.unwrap_or(now));
-        if (self.outlier_since).is_some_and(|since| now >= since + MIN_OUTLIER_DURATION) {
-            self.slow_until = now + WINDOW_DURATION;
+        (self.outlier).record_delay(now, self.delay, &self.list_peer_delays());
+        self.update_placement(now, local);
+    }
+
+    fn update_placement(&mut self, now: Duration, local: &LocalState) {
+        let was_paused = now > self.last_tick_at + *self.timeout_range.end();
+        self.last_tick_at = now;
+        let report = &mut self.placement_report;
+        let can_lead = self.delay.is_some() && self.state.is_some_and(|state| state.can_lead);
+        let distance = (report.signing_delay_us.filter(|_| can_lead && !was_paused))
+            .map(|_| convert_from_us(report.quorum_round_trip_us) * 2);
+        self.stability.record_state(now, local.is_leader, distance);
+        report.is_stable = self.stability.is_stable(now);
+        (self.client_delays).handle_tick(now, |index| {
+            index == self.node_index || self.peers.contains_key(&index)
+        });
+        // The followers' disks are idle during the winner's last write, and so seem faster for a window.
+        let write_duration = local.storage.last_write_duration.min(MAX_FSYNC_TIME);
+        let leadership = (self.elected_at.filter(|_| local.is_leader)).map(|at| Leadership {
+            comparable_at: at + write_duration + WINDOW_DURATION,
+            election_duration: self.get_election_duration(),
+        });
+        (self.placement).handle_tick(now, self.node_index, &self.list_candidates(), leadership);
+    }
+
+    /// Takes the calls for the next heartbeats from `recorder`, and gives it the current round trips.
+    pub fn collect_calls(&mut self, recorder: Option<&mut CallRecorder>) {
+        self.placement_report.calls = Default::default();
+        let Some(recorder) = recorder else { return };
+        self.placement_report.calls = std::mem::take(&mut recorder.sample);
+        (self.client_delays).record_sample(&self.placement_report.calls);
+        // A queue that all of the leader's links have is its own, and no distance.
+        let queueing = (self.delay.unwrap_or_default())
+            .saturating_sub(convert_from_us(self.placement_report.quorum_round_trip_us));
+        let round_trips = self.peers.iter().map(|(index, peer)| {
+            let round_trip = peer.get_min_round_trip().saturating_sub(queueing);
+            (*index, round_trip.max(peer.get_base_round_trip()))
+        });
+        recorder.node_index = self.node_index;
+        recorder.round_trips = (round_trips.chain([(self.node_index, Duration::ZERO)])).collect();
+    }
+
+    /// Lists this replica and the reachable ones, as far as they have measured their delays.
+    fn list_candidates(&self) -> Vec<Candidate> {
+        let can_lead = self.state.is_some_and(|state| state.can_lead);
+        let own = (
+            self.node_index,
+            can_lead,
+            self.delay,
+            Some(&self.placement_report),
+        );
+        let peers = self.peers.iter().filter_map(|(index, peer)| {
+            let Heartbeat {
+                state, placement, ..
+            } = peer.get_heartbeat()?;
+            Some((
+                *index,
+                state.can_lead,
+                state.get_delay(),
+                placement.as_ref(),
+            ))
+        });
+        let replicas = Vec::from_iter(peers.chain([own]));
+        let reports = replicas.iter().filter_map(|(.., report)| *report);
+        let has_reports = self.has_placement_reports();
+        let max_preference_us = reports.map(|report| report.preference_us).max();
+        // Signing delays are comparable only with a leader's own.
+        let can_sign = |report: Option<&PlacementReport>| {
+            report.is_some_and(|report| report.signing_delay_us.is_some())
+        };
+        let is_leading = self.elected_at.is_some() && !self.is_stopping();
+        let has_signing_delays = match is_leading {
+            true => can_sign(own.3),
+            false => replicas.iter().any(|(.., report)| can_sign(*report)),
+        };
+        let candidates = (replicas.iter()).filter_map(|&(index, can_lead, delay, report)| {
+            let mut candidate = Candidate {
+                index,
+                can_lead,
+                is_stable: true,
+                queueing: delay?,
+                ..Candidate::default()
+            };
+            // Release 0.3.0 compares whole delays, and would undo a transfer that any other rule makes.
+            if let Some(report) = report.filter(|_| has_reports) {
+                let round_trip = convert_from_us(report.quorum_round_trip_us);
+                let signing_delay_us = (report.signing_delay_us).filter(|_| has_signing_delays);
+                candidate.can_lead &= signing_delay_us.is_some() == has_signing_delays;
+                candidate.is_stable = report.is_stable;
+                candidate.client_delay = self.client_delays.get_delay(index);
+                candidate.queueing = candidate.queueing.saturating_sub(round_trip);
+                candidate.distance = round_trip * 2
+                    + convert_from_us(signing_delay_us.unwrap_or(0))
+                    + convert_from_us(max_preference_us? - report.preference_us);
+            }
+            Some(candidate)
+        });
+        candidates.collect()
+    }
+
+    fn has_placement_reports(&self) -> bool {
+        (self.peers.values().filter_map(PeerMonitor::get_heartbeat))
+            .all(|heartbeat| heartbeat.placement.is_some())
+    }
+
+    /// Returns a test of whether a replica is among the best leaders that `is_eligible` allows.
+    fn create_best_filter(
+        &self,
+        is_eligible: impl Fn(usize) -> bool,
+    ) -> impl Fn(usize, &ReplicaState) -> bool {
+        let mut candidates = self.list_candidates();
+        for candidate in &mut candidates {
+            candidate.can_lead &= is_eligible(candidate.index);
         }
-        if !local.is_leader {
-            self.delay_history = DelayHistory::default();
-        } else if let Some((delay, fastest)) = self.delay.zip(peer_delays.into_iter().min()) {
-            let excess = delay.saturating_sub(fastest);
-            (self.delay_history).record_excess(now, excess, now < self.slow_until);
+        let best = (self.has_placement_reports()).then(|| list_best_candidates(&candidates));
+        move |index, state| {
+            best.as_ref()
+                .map_or(!state.is_slow, |best| best.contains(&index))
         }
     }
 
-    /// Returns the delay of the link that completes the fastest quorum.
-    fn compute_quorum_delay(&self, local: &LocalState) -> Option<Duration> {
+    /// Returns the delay and the base round trip of the link that completes the fastest quorum.
+    fn select_quorum_link(
+        &self,
+        local: &LocalState,
+        skips_late_peers: bool,
+    ) -> Option<(Duration, Duration)> {
         // Loss on one link may be the peer's, or chance. It counts as far as a second link has it too.
         let mut loss_counts: Vec<_> = self
             .peers
@@ -191,10 +316,15 @@ impl ClusterMonitor {
             .collect();
         loss_counts.sort_unstable();
         let max_loss_count = loss_counts.into_iter().nth_back(1).unwrap_or(0);
-        let delays: BTreeMap<_, _> = (self.peers.iter())
-            .filter_map(|(index, peer)| Some((*index, peer.get_delay(max_loss_count)?)))
-            .collect();
-        self.select_quorum_delay(local, &delays)
+        let links = (self.peers.iter())
+            .filter(|(_, peer)| !(skips_late_peers && peer.is_late()))
+            .filter_map(|(index, peer)| {
+                Some((
+                    *index,
+                    (peer.get_delay(max_loss_count)?, peer.get_base_round_trip()),
+                ))
+            });
+        self.select_quorum_delay(local, &links.collect())
     }
 
     /// Returns the round trip to the nearest quorum, without queueing, loss or storage.
@@ -205,12 +335,12 @@ impl ClusterMonitor {
         self.select_quorum_delay(local, &round_trips.collect())
     }
 
-    fn select_quorum_delay(
+    fn select_quorum_delay<T: Copy + Ord>(
         &self,
         local: &LocalState,
-        delays: &BTreeMap<usize, Duration>,
-    ) -> Option<Duration> {
-        let completes_quorum = |limit: &Duration| {
+        delays: &BTreeMap<usize, T>,
+    ) -> Option<T> {
+        let completes_quorum = |limit: &T| {
             self.has_quorum(local, |index| {
                 delays.get(&index).is_some_and(|delay| delay <= limit)
             })
@@ -288,7 +418,6 @@ impl ClusterMonitor {
             .map(|(_, peer)| peer.vote.ballot)
             .fold(state.vote.ballot, Ord::max);
         (self.election).record_ballot(now, highest_ballot, state.has_leader);
-        self.handover.record_speed(now, state.is_slow);
         self.elected_at = local.is_leader.then(|| self.elected_at.unwrap_or(now));
         let request = self.handover_request;
         (self.handover_request).take_if(|cause| *cause != HandoverCause::Shutdown);
@@ -303,23 +432,19 @@ impl ClusterMonitor {
         if !local.is_leader || has_resigned {
             return None;
         }
-        // Beyond the duration of an election, each commit loses more time than a handover takes.
-        let is_load_peak = (self.delay_history).is_load_peak(now, self.get_election_duration());
-        // The followers' disks are idle during the winner's last write, and so seem faster for a window.
-        let write_duration = local.storage.last_write_duration.min(MAX_FSYNC_TIME);
-        let is_comparable = now >= self.elected_at? + write_duration + WINDOW_DURATION;
         let causes = [
             request,
             local
                 .storage
                 .is_blocked
                 .then_some(HandoverCause::DiskBlocked),
-            (state.is_slow && is_comparable && !is_load_peak).then_some(HandoverCause::Slow),
+            Some(HandoverCause::Placement),
         ];
         let (successor, cause) = (causes.into_iter().flatten())
             .filter(|cause| self.handover.is_allowed(now, *cause))
             .find_map(|cause| Some((self.select_successor(cause)?, cause)))?;
         self.handover.record_resignation(now, state.vote.ballot);
+        self.placement.record_transfer(now, &self.list_candidates());
         Some(Action::HandOver { successor, cause })
     }
 
@@ -357,7 +482,7 @@ impl ClusterMonitor {
             has_leader: vote.is_committed && is_leader_working && !self.is_superseded(vote),
             can_lead: is_voter && has_quorum && !local.storage.is_blocked && !is_leaving,
             delay_us: self.delay.map(|delay| delay.as_micros() as u64),
-            is_slow: now < self.slow_until,
+            is_slow: self.outlier.is_slow(now),
             has_just_returned: now < self.returned_at + RECONNECT_DURATION,
         }
     }
@@ -373,15 +498,6 @@ impl ClusterMonitor {
             (self.get_peer_state(index))
                 .is_some_and(|peer| !peer.has_leader && peer.last_log_id <= state.last_log_id)
         };
-        // Of two ballots of one term, Raft prefers the higher node index too.
-        let get_priority = |index, state: &ReplicaState| {
-            (
-                !state.is_slow,
-                !state.has_just_returned,
-                state.last_log_id,
-                index,
-            )
-        };
         // A peer with an older log needs a quorum without this replica.
         let can_win = |peer: &ReplicaState| {
             let is_voter = |index| {
@@ -389,6 +505,17 @@ impl ClusterMonitor {
                     .is_some_and(|voter| voter.last_log_id <= peer.last_log_id)
             };
             peer.last_log_id >= state.last_log_id || is_quorum(local, is_voter)
+        };
+        let is_best =
+            self.create_best_filter(|index| self.get_peer_state(index).is_none_or(can_win));
+        // Of two ballots of one term, Raft prefers the higher node index too.
+        let get_priority = |index, state: &ReplicaState| {
+            (
+                is_best(index, state),
+                !state.has_just_returned,
+                state.last_log_id,
+                index,
+            )
         };
         let priority = get_priority(self.node_index, state);
         let better_candidates = self.iter_peer_states().filter(|(index, peer)| {
@@ -416,19 +543,16 @@ impl ClusterMonitor {
     }
 
     fn select_successor(&self, cause: HandoverCause) -> Option<usize> {
-        let is_suitable = |(index, heartbeat): &(usize, &Heartbeat)| match cause {
-            HandoverCause::Requested(target, _) => *index == target,
-            HandoverCause::Slow => is_outlier(self.delay, heartbeat.state.get_delay().as_slice()),
-            HandoverCause::Shutdown | HandoverCause::DiskBlocked => true,
+        let target = match cause {
+            HandoverCause::Requested(target, _) => target,
+            HandoverCause::Placement => self.placement.get_successor()?,
+            HandoverCause::Shutdown | HandoverCause::DiskBlocked => {
+                let is_best = self.create_best_filter(|index| index != self.node_index);
+                let successors = self.list_successors().into_iter();
+                (successors.min_by_key(|(index, heartbeat)| !is_best(*index, &heartbeat.state)))?.0
+            }
         };
-        let mut successors = self.list_successors();
-        if cause == HandoverCause::Slow {
-            // Followers have equal loads, so the lowest delay indicates the most spare capacity.
-            successors.sort_by_key(|(_, Heartbeat { state, .. })| {
-                (state.is_slow, state.has_just_returned, state.delay_us)
-            });
-        }
-        (successors.into_iter().find(is_suitable)).map(|(index, _)| index)
+        self.get_peer_state(target)?.can_lead.then_some(target)
     }
 
     pub fn list_follower_reports(&self) -> Vec<(usize, Bytes)> {
@@ -451,6 +575,7 @@ impl ClusterMonitor {
                 true => self.follower_report.clone(),
                 false => Bytes::new(),
             },
+            placement: Some(self.placement_report.clone()),
         })
     }
 

@@ -28,6 +28,9 @@ pub(super) struct PeerMonitor {
     last_tick_at: Duration,
     was_tick_late: bool,
     round_trips: SampleWindow<Duration>,
+    min_round_trip: Duration,
+    /// The least since this replica began to lead, since its load may keep a queue on the link.
+    base_round_trip: Duration,
     losses: SampleWindow<bool>,
 }
 
@@ -46,6 +49,8 @@ impl PeerMonitor {
             last_tick_at: now,
             was_tick_late: false,
             round_trips: SampleWindow::default(),
+            min_round_trip: Duration::ZERO,
+            base_round_trip: Duration::ZERO,
             losses: SampleWindow::default(),
         }
     }
@@ -69,11 +74,16 @@ impl PeerMonitor {
         self.last_gap = gap;
     }
 
-    pub fn handle_tick(&mut self, now: Duration, is_connected: bool) {
+    pub fn handle_tick(&mut self, now: Duration, is_connected: bool, is_leader: bool) {
         self.was_tick_late = self.is_tick_late(now);
         (self.last_tick_at, self.is_connected) = (now, is_connected);
         self.clock.advance(now);
-        let round_trip = self.get_min_round_trip();
+        let round_trip = self.round_trips.iter().min().unwrap_or_default();
+        self.min_round_trip = round_trip;
+        self.base_round_trip = match is_leader && self.round_trips.is_full() {
+            true => self.base_round_trip.min(round_trip),
+            false => round_trip,
+        };
         self.detector.set_round_trip(round_trip);
         // Few gaps have been seen after a start, so the timeout is at its maximum for one window,
         // and then falls in inverse proportion to the time observed.
@@ -84,8 +94,21 @@ impl PeerMonitor {
         self.is_heard = self.detector.get_silence(self.clock.get_time(now)) < timeout;
     }
 
+    /// Of the last window in which the peer answered.
     pub fn get_min_round_trip(&self) -> Duration {
-        self.round_trips.iter().min().unwrap_or_default()
+        self.min_round_trip
+    }
+
+    pub fn get_base_round_trip(&self) -> Duration {
+        self.base_round_trip
+    }
+
+    /// Returns whether the peer has missed heartbeats, though perhaps not for its timeout.
+    pub fn is_late(&self) -> bool {
+        let silence = self
+            .detector
+            .get_silence(self.clock.get_time(self.last_tick_at));
+        silence > HEARTBEAT_INTERVAL * 3
     }
 
     fn is_tick_late(&self, now: Duration) -> bool {

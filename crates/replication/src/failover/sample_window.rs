@@ -24,9 +24,13 @@ impl<T: Copy + Ord> SampleWindow<T> {
         self.0.iter().copied()
     }
 
+    pub fn is_full(&self) -> bool {
+        self.0.len() == WINDOW_SIZE
+    }
+
     /// Returns `None` until the window is full.
     pub fn get_percentile(&self, percent: usize) -> Option<T> {
-        (self.0.len() == WINDOW_SIZE).then(|| {
+        self.is_full().then(|| {
             let mut samples: [T; WINDOW_SIZE] = std::array::from_fn(|index| self.0[index]);
             *samples.select_nth_unstable(WINDOW_SIZE * percent / 100).1
         })

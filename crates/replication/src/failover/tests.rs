@@ -9,7 +9,7 @@ use super::handover::HandoverCause;
 use super::handover::HandoverPriority::{Normal, Urgent};
 use super::monitor::{Action, ClusterMonitor, LocalState};
 use super::storage_monitor::{StorageMonitor, StorageSample};
-use crate::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, ReplicaState};
+use crate::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, PlacementReport, ReplicaState};
 use crate::types::{Ballot, Vote};
 
 const VOTE: Vote = Vote {
@@ -22,7 +22,7 @@ const VOTE: Vote = Vote {
 const SECOND: Duration = Duration::from_secs(1);
 const SLOW_HANDOVER: Option<Action> = Some(Action::HandOver {
     successor: 1,
-    cause: HandoverCause::Slow,
+    cause: HandoverCause::Placement,
 });
 
 /// The leader of three replicas, whose followers are fast.
@@ -91,6 +91,11 @@ impl Leader {
                     has_just_returned: false,
                 },
                 follower_report: Bytes::new(),
+                placement: Some(PlacementReport {
+                    signing_delay_us: Some(0),
+                    is_stable: true,
+                    ..PlacementReport::default()
+                }),
             };
             self.monitor
                 .handle_heartbeat(self.now, peer_index, heartbeat);
@@ -289,7 +294,7 @@ fn slow_leader_hands_over_to_the_fastest_follower() {
     leader.follower_delays_us = [8000, 2000];
     let expected = Action::HandOver {
         successor: 2,
-        cause: HandoverCause::Slow,
+        cause: HandoverCause::Placement,
     };
     assert_eq!(leader.run_with_round_trip(100, SECOND), Some(expected));
 }
@@ -343,7 +348,11 @@ fn known_issue_leader_hands_over_when_all_disks_turn_slow() {
 #[test]
 fn successor_that_is_slow_from_the_start_keeps_the_leadership() {
     let mut leader = Leader::start();
+    // The predecessor's.
+    leader.follower_delays_us[0] = 100_000;
+    leader.run_tick(1);
     leader.monitor.handle_succession(leader.now);
+    leader.follower_delays_us[0] = 0;
     leader.storage.write_age = SECOND / 10;
     assert_eq!(leader.run_for(SECOND * 60), None);
     leader.storage.write_age = Duration::ZERO;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crate::applier::AppliedState;
 use crate::error::PrepareError;
 use crate::gate_record::{Fences, Record};
-use crate::heartbeat::Heartbeat;
+use crate::heartbeat::{Heartbeat, PlacementReport};
 use crate::history::History;
 use crate::membership::{Membership, PeerList};
 use crate::revoked_keys::RevocationReport;
@@ -115,6 +115,8 @@ pub(crate) enum Request {
     PinLog { first_index: u64 },
     /// Like `Propose`, from feature version 4.
     ProposeBackfill(CommandBatch),
+    /// A notification, from feature version 4, in place of `Heartbeat`.
+    PlacementHeartbeat(Heartbeat, PlacementReport),
 }
 
 /// Unverified.

@@ -20,8 +20,10 @@ use crate::error::{CallError, CopyError, Error};
 use crate::failover::FailoverHandle;
 use crate::gate::{ColdStart, Declarations, hash_entries};
 use crate::headers::HeaderExchange;
+use crate::heartbeat::Heartbeat;
 use crate::leader_report::LeaderReports;
 use crate::log_pins::answer_pin;
+use crate::membership::PublicKey;
 use crate::membership_change::Preparations;
 use crate::peer_table::PeerTable;
 use crate::probe::Prober;
@@ -52,6 +54,12 @@ pub(crate) struct RequestServer {
 }
 
 impl RequestServer {
+    fn handle_heartbeat(&self, peer_key: &PublicKey, heartbeat: Heartbeat) {
+        if let Some(node_id) = self.peers.find_node_id(peer_key) {
+            self.failover.handle_heartbeat(node_id, heartbeat);
+        }
+    }
+
     /// Returns only when a request hits a local storage error.
     pub async fn serve_requests(&self, mut events: mpsc::Receiver<LinkEvent>) -> Error {
         let mut sessions = HashMap::new();
@@ -218,9 +226,12 @@ impl RequestServer {
                 return Ok(());
             }
             Request::Heartbeat(heartbeat) => {
-                if let Some(node_id) = self.peers.find_node_id(&peer_key) {
-                    self.failover.handle_heartbeat(node_id, heartbeat);
-                }
+                self.handle_heartbeat(&peer_key, heartbeat);
+                return Ok(());
+            }
+            Request::PlacementHeartbeat(mut heartbeat, report) => {
+                heartbeat.placement = Some(report);
+                self.handle_heartbeat(&peer_key, heartbeat);
                 return Ok(());
             }
             request => match self.raft_server.answer_request(&peer_key, request).await {
