@@ -4,6 +4,9 @@
 //! verification. It does no I/O and depends on no other crate of the workspace, so points, scalars
 //! and identifiers cross its API as byte arrays. It never decides guilt: the evidence crate does
 //! that with the reference library.
+//!
+//! Each operation takes a batch of any groups, and returns one result per input. No result depends
+//! on the other inputs of its batch.
 
 mod base_point;
 mod commitment;
@@ -16,16 +19,22 @@ mod lagrange;
 mod nonce;
 mod round;
 mod scalar;
+mod sha512;
 mod signature;
+#[cfg_attr(not(target_arch = "x86_64"), allow(dead_code))]
+mod simd;
 
 pub use commitment::{WireCommitment, validate_commitment};
 pub use error::{Error, Result};
 pub use key_share::KeyShare;
 pub use nonce::{Nonce, NonceGenerator, NonceRandomness};
-pub use round::{MAX_PARTICIPANT_COUNT, Round, WrappedShare};
+pub use round::{
+    AggregationInput, Hint, MAX_PARTICIPANT_COUNT, Round, RoundInput, ShareInput, WrappedShare,
+    aggregate_rounds, build_rounds, sign_rounds,
+};
 pub use signature::{MessageSigner, SignatureVerifier, SignedMessage, verify_signatures};
 
-/// Returns the name of the backend for public data: `avx512-ifma` or `portable`.
+/// Returns the name of the backend for public data: `avx512-ifma`, `avx2-fma` or `portable`.
 pub fn get_backend_name() -> &'static str {
-    curve::Arithmetic::get_name(curve::get_backend())
+    curve::with_backend!(|backend| curve::Arithmetic::get_name(backend))
 }

@@ -1,21 +1,24 @@
 //! The signing path against published vectors and other libraries.
 
+mod batches;
 mod common;
 mod differential;
 mod rejections;
 mod signatures;
 mod vectors;
 
-/// Runs the other tests of the current executable in a process that uses the portable backend.
-#[test]
-fn portable_backend_passes() {
-    const VARIABLE: &str = "FROSTPROOF_PORTABLE_ARITHMETIC";
-    if std::env::var(VARIABLE).as_deref() == Ok("1") {
-        assert_eq!(frostproof_frost::get_backend_name(), "portable");
+const EXPECTED_BACKEND_VARIABLE: &str = "FROSTPROOF_TEST_EXPECTED_BACKEND";
+
+/// Runs the other tests of the current executable in a process that has the variable set to 1.
+fn run_tests_with_switch(variable_name: &str, expected_backend_name: &str) {
+    if let Ok(name) = std::env::var(EXPECTED_BACKEND_VARIABLE) {
+        assert_eq!(frostproof_frost::get_backend_name(), name);
         return;
     }
     let output = std::process::Command::new(std::env::current_exe().unwrap())
-        .env(VARIABLE, "1")
+        .env_remove("FROSTPROOF_PORTABLE_ARITHMETIC")
+        .env(variable_name, "1")
+        .env(EXPECTED_BACKEND_VARIABLE, expected_backend_name)
         .output()
         .unwrap();
     assert!(
@@ -23,4 +26,15 @@ fn portable_backend_passes() {
         "{}",
         String::from_utf8_lossy(&output.stdout)
     );
+}
+
+#[test]
+fn portable_backend_passes() {
+    run_tests_with_switch("FROSTPROOF_PORTABLE_ARITHMETIC", "portable");
+}
+
+#[test]
+#[cfg_attr(not(host_has_avx2), ignore = "needs AVX2 and FMA")]
+fn avx2_backend_passes() {
+    run_tests_with_switch("FROSTPROOF_DISABLE_AVX512", "avx2-fma");
 }

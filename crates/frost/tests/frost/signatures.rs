@@ -3,7 +3,7 @@
 use curve25519_dalek::constants::EIGHT_TORSION;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
-use frostproof_frost::{MessageSigner, SignatureVerifier};
+use frostproof_frost::{MessageSigner, SignatureVerifier, SignedMessage, verify_signatures};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use sha2::{Digest, Sha512};
@@ -129,5 +129,55 @@ fn non_canonical_encodings_match() {
                 Some(true)
             );
         }
+    }
+}
+
+#[test]
+fn each_signature_of_a_batch_has_its_own_verdict() {
+    let mut rng = StdRng::seed_from_u64(3);
+    // Every third key has a torsion component, and the first has small order.
+    let keys = Vec::from_iter((0..12).map(|index| {
+        let secret = generate_scalar(&mut rng) * Scalar::from(u8::from(index > 0));
+        let torsion = EIGHT_TORSION[if index % 3 == 0 { index % 8 } else { 0 }];
+        let public_key = (EdwardsPoint::mul_base(&secret) + torsion).compress();
+        (secret, SignatureVerifier::new(&public_key.0).unwrap())
+    }));
+    for batch_size in 0..40 {
+        let cases = Vec::from_iter((0..batch_size).map(|_| {
+            let (secret, verifier) = &keys[rng.random_range(0..keys.len())];
+            let message: Vec<u8> = (0..rng.random_range(0..300))
+                .map(|_| rng.random())
+                .collect();
+            let nonce = generate_scalar(&mut rng);
+            let torsion = EIGHT_TORSION[rng.random_range(0..24usize).saturating_sub(16)];
+            let commitment = (EdwardsPoint::mul_base(&nonce) + torsion).compress().0;
+            let digest =
+                Sha512::digest([&commitment[..], verifier.get_public_key(), &message].concat());
+            let mut response =
+                (nonce + Scalar::from_bytes_mod_order_wide(&digest.into()) * secret).to_bytes();
+            response[31] ^= u8::from(rng.random_ratio(1, 4)) << rng.random_range(0..8);
+            (
+                verifier,
+                message,
+                [commitment, response].concat().try_into().unwrap(),
+            )
+        }));
+        let entries =
+            Vec::from_iter(
+                (cases.iter()).map(|(verifier, message, signature)| SignedMessage {
+                    verifier,
+                    message,
+                    signature,
+                }),
+            );
+        let expected = (entries.iter()).map(|entry| {
+            compare_verdicts(
+                entry.verifier.get_public_key(),
+                entry.message,
+                entry.signature,
+            )
+            .unwrap()
+        });
+        assert_eq!(verify_signatures(&entries), Vec::from_iter(expected));
     }
 }

@@ -1,0 +1,179 @@
+//! Multiscalar multiplication of points that are used once.
+//!
+//! Lanes hold digit positions and not points, so they are full for any number of terms: one vector
+//! addition adds one term's multiples for eight positions. The sums of all positions then go through
+//! one doubling chain, which up to eight products share.
+
+use std::array;
+
+use curve25519_dalek::Scalar;
+
+use super::chain::PointPair;
+use super::multiples::{Accumulator, Digits, Multiples, TableDigits};
+use super::points::{Addend, Addends, IDENTITY, IDENTITY_ADDEND, Point, Points};
+use crate::curve::MIN_BUCKET_TERM_COUNT;
+use crate::simd::{Cpu, LANE_COUNT, Mask};
+
+type Term = (Scalar, Point);
+
+/// For each digit position, least significant first, the sum of the digits times their points.
+type PositionSums = Vec<[Addend; LANE_COUNT]>;
+
+/// Up to this many sums, chains of pairs are faster than one chain with a sum in each lane.
+pub const MAX_PAIRED_SUM_COUNT: usize = 4;
+
+/// `Arithmetic::sum_products`.
+pub fn sum_products<C: Cpu>(cpu: C, term_lists: &[Vec<Term>]) -> Vec<Point> {
+    if let [terms] = term_lists
+        && terms.len() >= MIN_BUCKET_TERM_COUNT
+    {
+        return vec![fold_pair(cpu, &[sum_with_buckets(cpu, terms)])[0]];
+    }
+    let mut output = Vec::with_capacity(term_lists.len() + LANE_COUNT);
+    let mut tables = Vec::new();
+    for term_lists in term_lists.chunks(LANE_COUNT) {
+        let sums = sum_with_tables(cpu, term_lists, &mut tables);
+        if sums.len() <= MAX_PAIRED_SUM_COUNT {
+            output.extend(sums.chunks(2).flat_map(|pair| fold_pair(cpu, pair)));
+        } else {
+            output.extend(fold_lanes(cpu, &sums));
+        }
+    }
+    output.truncate(term_lists.len());
+    output
+}
+
+/// Straus's method. `tables` is a buffer.
+fn sum_with_tables<C: Cpu>(
+    cpu: C,
+    term_lists: &[Vec<Term>],
+    tables: &mut Vec<Multiples>,
+) -> Vec<PositionSums> {
+    let mut points = term_lists.iter().flatten().map(|term| &term.1);
+    let table_count = term_lists
+        .iter()
+        .map(Vec::len)
+        .sum::<usize>()
+        .div_ceil(LANE_COUNT);
+    tables.reserve(table_count.saturating_sub(tables.len()));
+    tables.resize_with(table_count, || Multiples::IDENTITY);
+    for table in tables.iter_mut() {
+        table.fill(&mut Points::load(
+            cpu,
+            array::from_fn(|_| points.next().unwrap_or(&IDENTITY)),
+        ));
+    }
+    let mut point_indices = 0..;
+    let sum_list = |terms: &Vec<Term>| {
+        let terms: Vec<_> = (terms.iter().zip(&mut point_indices))
+            .map(|(term, index)| {
+                (
+                    TableDigits::new(&term.0),
+                    &tables[index / LANE_COUNT],
+                    index % LANE_COUNT,
+                )
+            })
+            .collect();
+        let mut output = vec![[IDENTITY_ADDEND; LANE_COUNT]; TableDigits::COUNT / LANE_COUNT];
+        for (vector_index, output) in output.iter_mut().enumerate() {
+            let mut sums = Accumulator(None);
+            for (digits, table, point_index) in &terms {
+                if !digits.is_zero_vector(vector_index) {
+                    sums.add_terms(cpu, |lane| {
+                        table.get_multiple(*point_index, digits, vector_index * LANE_COUNT + lane)
+                    });
+                }
+            }
+            if let Some(sums) = &sums.0 {
+                sums.compute_addends().store(output);
+            }
+        }
+        output
+    };
+    term_lists.iter().map(sum_list).collect()
+}
+
+/// Pippenger's method with 8-bit digits: each lane sorts the points into buckets by its digit.
+fn sum_with_buckets<C: Cpu>(cpu: C, terms: &[Term]) -> PositionSums {
+    type BucketDigits = Digits<8>;
+    let digits: Vec<_> = terms
+        .iter()
+        .map(|term| BucketDigits::new(&term.0))
+        .collect();
+    let mut addends = vec![[IDENTITY_ADDEND; LANE_COUNT]; terms.len().div_ceil(LANE_COUNT)];
+    for (terms, addends) in terms.chunks(LANE_COUNT).zip(&mut addends) {
+        let lanes = array::from_fn(|lane| terms.get(lane).map_or(&IDENTITY, |term| &term.1));
+        Points::load(cpu, lanes).compute_addends().store(addends);
+    }
+    let mut output = vec![[IDENTITY_ADDEND; LANE_COUNT]; BucketDigits::COUNT / LANE_COUNT];
+    // Bucket 0 collects the points of zero digits, and is never read.
+    let mut buckets: [_; LANE_COUNT] = array::from_fn(|_| Vec::new());
+    for (vector_index, output) in output.iter_mut().enumerate() {
+        for buckets in &mut buckets {
+            buckets.clear();
+            buckets.resize(BucketDigits::MAX_MAGNITUDE + 1, IDENTITY);
+        }
+        for (digits, addend) in digits.iter().zip(addends.as_flattened()) {
+            if digits.is_zero_vector(vector_index) {
+                continue;
+            }
+            let (mut lane, mut negative) = (0, 0);
+            let selected = buckets.each_mut().map(|buckets| {
+                let (magnitude, is_negative) = digits.get_digit(vector_index * LANE_COUNT + lane);
+                negative |= Mask::from(is_negative) << lane;
+                lane += 1;
+                &mut buckets[magnitude]
+            });
+            let mut sums = Points::load(cpu, selected.each_ref().map(|bucket| &**bucket));
+            sums.add(&Addends::splat(cpu, addend), negative);
+            sums.store(selected);
+        }
+        // Bucket i is a part of i suffix sums.
+        let mut suffix_sums = Points::load(cpu, [&IDENTITY; LANE_COUNT]);
+        let mut sums = suffix_sums;
+        for magnitude in (1..=BucketDigits::MAX_MAGNITUDE).rev() {
+            let lanes = buckets.each_ref().map(|buckets| &buckets[magnitude]);
+            suffix_sums.add(&Points::load(cpu, lanes).compute_addends(), 0);
+            sums.add(&suffix_sums.compute_addends(), 0);
+        }
+        sums.compute_addends().store(output);
+    }
+    output
+}
+
+/// Lists the addends of each position, most significant first, after the number of doublings that
+/// precede them. Slots beyond `sums` get the identity.
+fn list_steps<const N: usize>(
+    sums: &[PositionSums],
+) -> impl Iterator<Item = (usize, [&Addend; N])> {
+    let position_count = sums[0].len() * LANE_COUNT;
+    (0..position_count).rev().map(move |position| {
+        let is_first = position == position_count - 1;
+        let get_addend = |index| match sums.get::<usize>(index) {
+            Some(sums) => &sums.as_flattened()[position],
+            None => &IDENTITY_ADDEND,
+        };
+        (
+            if is_first { 0 } else { 256 / position_count },
+            array::from_fn(get_addend),
+        )
+    })
+}
+
+fn fold_pair<C: Cpu>(cpu: C, sums: &[PositionSums]) -> [Point; 2] {
+    let mut chain = PointPair::load(cpu, [&IDENTITY; 2]);
+    for (doubling_count, addends) in list_steps(sums) {
+        chain.double(doubling_count);
+        chain.add(addends);
+    }
+    chain.store()
+}
+
+fn fold_lanes<C: Cpu>(cpu: C, sums: &[PositionSums]) -> [Point; LANE_COUNT] {
+    let mut chain = Points::load(cpu, [&IDENTITY; LANE_COUNT]);
+    for (doubling_count, addends) in list_steps(sums) {
+        chain.double(doubling_count);
+        chain.add(&Addends::load(cpu, addends), 0);
+    }
+    chain.to_array()
+}

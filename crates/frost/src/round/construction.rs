@@ -1,0 +1,399 @@
+//! From commitment lists to binding factors, group commitments and challenges.
+
+use curve25519_dalek::Scalar;
+
+use super::{Hint, MAX_PARTICIPANT_COUNT, OwnPoints, Round, process_successes};
+use crate::commitment::decode_commitments;
+use crate::curve::{
+    Arithmetic, ENCODED_IDENTITY, HintedPoint, MIN_BUCKET_TERM_COUNT, with_backend,
+};
+use crate::scalar::{decode_identifier, derive_weights};
+use crate::{Error, KeyShare, Result, WireCommitment, hash};
+
+/// One input of [`build_rounds`].
+#[derive(Clone, Copy)]
+pub struct RoundInput<'a> {
+    group_key: &'a [u8; 32],
+    message: &'a [u8],
+    participants: &'a [([u8; 32], WireCommitment)],
+    own_identifier: Option<[u8; 32]>,
+    hints: &'a [Hint],
+}
+
+impl<'a> RoundInput<'a> {
+    /// `participants` are sorted by the scalar value of the identifier. The round will have hints.
+    pub fn new(
+        group_key: &'a [u8; 32],
+        message: &'a [u8],
+        participants: &'a [([u8; 32], WireCommitment)],
+    ) -> Self {
+        Self {
+            group_key,
+            message,
+            participants,
+            own_identifier: None,
+            hints: &[],
+        }
+    }
+
+    /// Like `new`, but prepares the self-check of `key_share`, and reads `hints`, which may be untrusted.
+    pub fn for_signer(
+        key_share: &'a KeyShare,
+        message: &'a [u8],
+        participants: &'a [([u8; 32], WireCommitment)],
+        hints: &'a [Hint],
+    ) -> Self {
+        Self {
+            own_identifier: Some(key_share.get_identifier()),
+            hints,
+            ..Self::new(&key_share.group_key, message, participants)
+        }
+    }
+
+    fn list_wire_commitments(&self) -> impl Iterator<Item = [HintedPoint; 2]> {
+        self.participants.iter().enumerate().map(|(index, entry)| {
+            [0, 1].map(|offset| HintedPoint {
+                encoding: entry.1[offset],
+                x_hint: *(self.hints.get(2 * index + offset)).unwrap_or(&HintedPoint::NO_HINT),
+            })
+        })
+    }
+
+    fn get_claimed_binding_sum(&self) -> Option<HintedPoint> {
+        let &[encoding, x_hint] = self
+            .hints
+            .get(2 * self.participants.len()..)?
+            .first_chunk()?;
+        Some(HintedPoint { encoding, x_hint })
+    }
+
+    /// Returns a round that has only its identifiers and wire commitments.
+    fn start_round(&self) -> Result<Round> {
+        let own_points = self.own_identifier.map(|identifier| {
+            let index = self
+                .participants
+                .iter()
+                .position(|entry| entry.0 == identifier);
+            Ok(OwnPoints {
+                index: index.ok_or(Error::MissingIdentifier)?,
+                x_hints: [HintedPoint::NO_HINT; 2],
+                commitment_share: None,
+            })
+        });
+        Ok(Round {
+            own_points: own_points.transpose()?,
+            group_key: *self.group_key,
+            identifiers: decode_identifiers(self.participants)?,
+            wire_commitments: self.participants.iter().map(|entry| entry.1).collect(),
+            encoded_commitments: Vec::with_capacity(self.participants.len()),
+            binding_factors: Vec::new(),
+            group_commitment: [0; 32],
+            challenge: Scalar::ZERO,
+            message_digest: [0; 64],
+            challenge_digest: [0; 64],
+            hints: Vec::new(),
+        })
+    }
+}
+
+/// A round whose commitments are decoded.
+struct Draft<'a, P> {
+    input: &'a RoundInput<'a>,
+    round: Round,
+    /// Sums of these are multiplied by the cofactor last, which also removes their torsion.
+    wire_points: &'a [[P; 2]],
+}
+
+impl<P: Copy> Draft<'_, P> {
+    fn list_binding_terms(&self) -> impl Iterator<Item = (Scalar, P)> {
+        (self.round.binding_factors.iter().zip(self.wire_points))
+            .map(|(factor, pair)| (*factor, pair[1]))
+    }
+}
+
+/// Returns one round or error per input.
+pub fn build_rounds(inputs: &[RoundInput]) -> Vec<Result<Round>> {
+    let rounds = inputs.iter().map(|input| Ok((input, input.start_round()?)));
+    process_successes(rounds, |rounds| {
+        with_backend!(|backend| decode_rounds(backend, rounds))
+    })
+}
+
+fn decode_rounds<A: Arithmetic>(
+    backend: A,
+    rounds: Vec<(&RoundInput, Round)>,
+) -> Vec<Result<Round>> {
+    let mut wire_commitments = Vec::with_capacity(
+        rounds
+            .iter()
+            .map(|(input, _)| input.participants.len())
+            .sum(),
+    );
+    wire_commitments.extend(
+        rounds
+            .iter()
+            .flat_map(|(input, _)| input.list_wire_commitments()),
+    );
+    let (points, commitments) = decode_commitments(backend, &mut wire_commitments);
+    let mut offset = 0;
+    let drafts = rounds.into_iter().map(|(input, mut round)| {
+        let range = offset..offset + input.participants.len();
+        offset = range.end;
+        for (index, commitment) in commitments[range.clone()].iter().enumerate() {
+            let commitment = (*commitment)?;
+            round
+                .encoded_commitments
+                .push(commitment.map(|point| point.encoding));
+            if let Some(own) = round.own_points.as_mut().filter(|own| own.index == index) {
+                own.x_hints = commitment.map(|point| point.x_hint);
+            }
+        }
+        let wire_points = wire_commitments[range.clone()].as_flattened();
+        if round.own_points.is_none() && wire_points[0].x_hint != HintedPoint::NO_HINT {
+            round.hints.reserve_exact(wire_points.len() + 2);
+            round
+                .hints
+                .extend(wire_points.iter().map(|point| point.x_hint));
+        }
+        Ok(Draft {
+            input,
+            round,
+            wire_points: &points.as_chunks().0[range],
+        })
+    });
+    process_successes(drafts, |mut drafts| {
+        compute_binding_factors(backend, &mut drafts);
+        compute_group_commitments(backend, &mut drafts);
+        compute_challenges(backend, drafts)
+    })
+}
+
+fn compute_binding_factors<A: Arithmetic>(backend: A, drafts: &mut [Draft<A::Point>]) {
+    let digests = hash::hash_messages(backend, drafts.iter().map(|draft| draft.input.message));
+    for (draft, digest) in drafts.iter_mut().zip(digests) {
+        draft.round.message_digest = digest;
+    }
+    let inputs: Vec<_> = (drafts.iter())
+        .map(|draft| draft.round.get_binding_input(&draft.round.identifiers))
+        .collect();
+    let mut factors = hash::compute_binding_factors(backend, &inputs).into_iter();
+    for Draft { round, .. } in drafts {
+        round.binding_factors = factors.by_ref().take(round.identifiers.len()).collect();
+    }
+}
+
+/// Returns the claimed binding sum of each round that has one, or none at all if one of them is wrong
+/// or they are too few to gain from a batch check.
+fn verify_claimed_binding_sums<A: Arithmetic>(
+    backend: A,
+    drafts: &[Draft<A::Point>],
+) -> Vec<Option<A::Point>> {
+    let mut verified_sums = vec![None; drafts.len()];
+    let (indices, mut claims): (Vec<_>, Vec<_>) = (drafts.iter().enumerate())
+        .filter_map(|(index, draft)| Some((index, draft.input.get_claimed_binding_sum()?)))
+        .unzip();
+    let term_count = indices
+        .iter()
+        .map(|index| drafts[*index].wire_points.len() + 1)
+        .sum();
+    if term_count < MIN_BUCKET_TERM_COUNT {
+        return verified_sums;
+    }
+    // An invalid encoding yields the identity, which is checked like any other claim.
+    let (sums, _) = backend.decode_points(&mut claims);
+    // One binding factor is a hash of everything that the true sum depends on.
+    let transcript = (indices.iter().zip(&claims)).flat_map(|(index, claim)| {
+        [
+            drafts[*index].round.binding_factors[0].as_bytes(),
+            &claim.encoding,
+        ]
+    });
+    let mut terms = Vec::with_capacity(term_count);
+    for ((index, sum), weight) in indices.iter().zip(&sums).zip(derive_weights(transcript)) {
+        let negated_weight = -weight;
+        terms.push((weight, *sum));
+        terms.extend(
+            (drafts[*index].list_binding_terms())
+                .map(|(factor, point)| (negated_weight * factor, point)),
+        );
+    }
+    if backend.is_sum_small_order(terms) {
+        for (index, sum) in indices.into_iter().zip(sums) {
+            verified_sums[index] = Some(sum);
+        }
+    }
+    verified_sums
+}
+
+/// `compute_group_commitment` of section 4.5, with the by-products that the round keeps.
+fn compute_group_commitments<A: Arithmetic>(backend: A, drafts: &mut [Draft<A::Point>]) {
+    let verified_sums = verify_claimed_binding_sums(backend, drafts);
+    let has_idle_lanes =
+        drafts.len() <= A::MAX_SPLIT_ROUND_COUNT && verified_sums.iter().all(Option::is_none);
+    let get_split_index = |round: &Round| Some(round.own_points.filter(|_| has_idle_lanes)?.index);
+
+    let mut term_lists = Vec::with_capacity(drafts.len() + 1);
+    for (draft, _) in drafts
+        .iter()
+        .zip(&verified_sums)
+        .filter(|entry| entry.1.is_none())
+    {
+        let mut terms: Vec<_> = draft.list_binding_terms().collect();
+        let own_terms = get_split_index(&draft.round).map(|index| vec![terms.swap_remove(index)]);
+        term_lists.push(terms);
+        term_lists.extend(own_terms);
+    }
+    let mut binding_sums = backend.sum_products(&term_lists).into_iter();
+    let mut take_sum = || binding_sums.next().expect("each list has a sum");
+
+    let (mut point_lists, mut hinted_sums) = (Vec::with_capacity(drafts.len() + 1), Vec::new());
+    for (draft, verified_sum) in drafts.iter().zip(verified_sums) {
+        let binding_sum = verified_sum.unwrap_or_else(&mut take_sum);
+        let own_points = get_split_index(&draft.round)
+            .map(|index| vec![draft.wire_points[index][0], take_sum()]);
+        let hiding_points = draft.wire_points.iter().map(|pair| pair[0]);
+        let own_binding_term = own_points.as_ref().map(|points| points[1]);
+        point_lists.push(
+            hiding_points
+                .chain([binding_sum])
+                .chain(own_binding_term)
+                .collect(),
+        );
+        point_lists.extend(own_points);
+        if !draft.round.hints.is_empty() {
+            hinted_sums.push(binding_sum);
+        }
+    }
+    let mut points = backend.multiply_by_cofactor(&backend.sum_points(&point_lists));
+    points.extend(hinted_sums);
+    let encoded_points = backend.encode_points(&points);
+
+    let (commitments, hinted_sums) = encoded_points.split_at(point_lists.len());
+    let mut commitments = commitments.iter().map(|point| point.encoding);
+    let mut hints = hinted_sums
+        .iter()
+        .flat_map(|point| [point.encoding, point.x_hint]);
+    for Draft { round, .. } in drafts {
+        round.group_commitment = commitments.next().expect("each list has a sum");
+        if let Some(own) = round.own_points.as_mut().filter(|_| has_idle_lanes) {
+            own.commitment_share = commitments.next();
+        }
+        if !round.hints.is_empty() {
+            round.hints.extend(hints.by_ref().take(2));
+        }
+    }
+}
+
+fn compute_challenges<A: Arithmetic>(
+    backend: A,
+    drafts: Vec<Draft<A::Point>>,
+) -> Vec<Result<Round>> {
+    let inputs = (drafts.iter()).map(|draft| {
+        (
+            &draft.round.group_commitment,
+            &draft.round.group_key,
+            draft.input.message,
+        )
+    });
+    let digests = hash::compute_challenge_digests(backend, inputs);
+    let finish_round = |(Draft { round, .. }, challenge_digest)| match round.group_commitment {
+        ENCODED_IDENTITY => Err(Error::IdentityGroupCommitment),
+        _ => Ok(Round {
+            challenge: Scalar::from_bytes_mod_order_wide(&challenge_digest),
+            challenge_digest,
+            ..round
+        }),
+    };
+    drafts.into_iter().zip(digests).map(finish_round).collect()
+}
+
+fn decode_identifiers<T>(participants: &[([u8; 32], T)]) -> Result<Vec<Scalar>> {
+    let count = participants.len();
+    if !(1..=MAX_PARTICIPANT_COUNT).contains(&count) {
+        return Err(Error::InvalidParticipantCount { count });
+    }
+    let mut identifiers = Vec::with_capacity(count);
+    for (identifier, _) in participants {
+        identifiers.push(decode_identifier(identifier)?);
+    }
+    for (previous_index, pair) in participants.windows(2).enumerate() {
+        // Scalars are little-endian.
+        if pair[0].0.iter().rev().ge(pair[1].0.iter().rev()) {
+            return Err(Error::UnsortedIdentifiers {
+                index: previous_index + 1,
+            });
+        }
+    }
+    Ok(identifiers)
+}
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::constants::EIGHT_TORSION;
+    use curve25519_dalek::edwards::CompressedEdwardsY;
+    use curve25519_dalek::{EdwardsPoint, traits::Identity};
+
+    use super::*;
+    use crate::NonceGenerator;
+
+    /// Returns whether the claims of a batch are accepted after `errors` are added to the first ones.
+    fn are_claims_accepted(errors: &[EdwardsPoint]) -> bool {
+        let decode = |encoding| CompressedEdwardsY(encoding).decompress().unwrap();
+        let nonces =
+            NonceGenerator::new(&[1; 32]).generate(MIN_BUCKET_TERM_COUNT / 2, &mut rand::rng());
+        let cases = Vec::from_iter(nonces.iter().enumerate().map(|(index, nonce)| {
+            let participants = [(Scalar::ONE.to_bytes(), nonce.get_commitment())];
+            let round = Round::from_wire(&[9; 32], b"", &participants).unwrap();
+            let sum = round.binding_factors[0] * decode(participants[0].1[1]);
+            let claim = sum + errors.get(index).unwrap_or(&EdwardsPoint::identity());
+            (
+                participants,
+                round,
+                [[0; 32], [0; 32], claim.compress().0, [0; 32]],
+            )
+        }));
+        let inputs = Vec::from_iter(cases.iter().map(|(participants, _, hints)| RoundInput {
+            hints,
+            ..RoundInput::new(&[9; 32], b"", participants)
+        }));
+        let is_accepted = with_backend!(|backend| {
+            let mut wire_commitments =
+                Vec::from_iter(inputs.iter().flat_map(RoundInput::list_wire_commitments));
+            let (points, _) = decode_commitments(backend, &mut wire_commitments);
+            let drafts = Vec::from_iter(
+                (inputs
+                    .iter()
+                    .zip(&cases)
+                    .zip(points.as_chunks().0.chunks(1)))
+                .map(|((input, case), wire_points)| Draft {
+                    input,
+                    round: case.1.clone(),
+                    wire_points,
+                }),
+            );
+            (verify_claimed_binding_sums(backend, &drafts).iter()).any(Option::is_some)
+        });
+        for (round, case) in build_rounds(&inputs).into_iter().zip(&cases) {
+            assert_eq!(round.unwrap().challenge, case.1.challenge);
+        }
+        is_accepted
+    }
+
+    #[test]
+    fn only_claims_that_yield_the_true_group_commitment_are_accepted() {
+        let (zero, error) = (
+            EdwardsPoint::identity(),
+            EdwardsPoint::mul_base(&Scalar::ONE),
+        );
+        assert!(are_claims_accepted(&[]));
+        assert!(are_claims_accepted(&EIGHT_TORSION));
+        for errors in [
+            &[error][..],
+            &[zero, error],
+            &[error, -error],
+            &[zero, error, -error],
+        ] {
+            assert!(!are_claims_accepted(errors));
+        }
+    }
+}
