@@ -1,9 +1,11 @@
 //! The curve arithmetic of the coordinator, as pure functions that may run on any thread.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use frostproof_flow::{Cost, ROUND_COST, compute_cost};
-use frostproof_frost::{MessageSigner, validate_commitment};
+use frostproof_frost::{
+    AggregationInput, MessageSigner, SignatureVerifier, aggregate_rounds, validate_commitment,
+};
 use frostproof_protocol::{MemberIndex, ShareEnvelope, Signature, Signed};
 
 use crate::{
@@ -58,29 +60,64 @@ impl Job {
 
     /// Returns one result per job, in order. The jobs may be of any kinds and groups.
     pub fn run_batch(jobs: Vec<Self>) -> Vec<JobResult> {
-        jobs.into_iter().map(Self::run).collect()
+        let (mut inputs, mut aggregations) = (Vec::new(), Vec::new());
+        let mut verifiers = BTreeMap::new();
+        for job in &jobs {
+            match &job.work {
+                Work::Prepare(input, signer) => inputs.push((input, &**signer)),
+                Work::Aggregate(prepared, shares) => {
+                    let group_key = prepared.input.group.descriptor.group_key.0;
+                    (verifiers.entry(group_key))
+                        .or_insert_with(|| SignatureVerifier::new(&group_key).ok());
+                    aggregations.push((&prepared.round, shares, group_key));
+                }
+                Work::CheckShares(_) => {}
+            }
+        }
+        let mut rounds = RoundInput::prepare_batch(&inputs).into_iter();
+        let aggregations = Vec::from_iter(aggregations.iter().filter_map(
+            |(round, shares, group_key)| {
+                Some(AggregationInput {
+                    round,
+                    shares,
+                    verifier: verifiers[group_key].as_ref()?,
+                })
+            },
+        ));
+        let mut signatures = aggregate_rounds(&aggregations).into_iter();
+        let finish_job = |job: Self| JobResult {
+            round_counter: job.round_counter,
+            outcome: match job.work {
+                Work::Prepare(input, _) => {
+                    let result = rounds.next().expect("each input has a result");
+                    Outcome::Prepared(
+                        result
+                            .map(Arc::new)
+                            .map_err(|_| find_invalid_members(&input)),
+                    )
+                }
+                Work::Aggregate(prepared, _) => {
+                    let verifier = verifiers[&prepared.input.group.descriptor.group_key.0].as_ref();
+                    let signature = verifier.and_then(|_| signatures.next()?.ok());
+                    Outcome::Aggregated(signature.map(Signature))
+                }
+                Work::CheckShares(check) => Outcome::SharesChecked(check.run()),
+            },
+        };
+        jobs.into_iter().map(finish_job).collect()
     }
 
     pub fn run(self) -> JobResult {
-        let outcome = match self.work {
-            Work::Prepare(input, signer) => {
-                Outcome::Prepared(input.prepare(&signer).map(Arc::new).map_err(|_| {
-                    let entries = input.commitments.iter();
-                    build_mask(
-                        entries
-                            .filter(|entry| validate_commitment(&entry.1).is_err())
-                            .map(|entry| entry.0),
-                    )
-                }))
-            }
-            Work::Aggregate(prepared, shares) => {
-                Outcome::Aggregated(prepared.round.aggregate(&shares).ok().map(Signature))
-            }
-            Work::CheckShares(check) => Outcome::SharesChecked(check.run()),
-        };
-        JobResult {
-            round_counter: self.round_counter,
-            outcome,
-        }
+        Self::run_batch(vec![self]).remove(0)
     }
+}
+
+/// Returns the mask of the members whose commitments do not decode.
+fn find_invalid_members(input: &RoundInput) -> u64 {
+    let entries = input.commitments.iter();
+    build_mask(
+        entries
+            .filter(|entry| validate_commitment(&entry.1).is_err())
+            .map(|entry| entry.0),
+    )
 }

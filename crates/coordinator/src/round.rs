@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use frostproof_frost::{MessageSigner, Round};
+use frostproof_frost::{MessageSigner, Round, build_rounds};
 use frostproof_protocol::{
     Canonical, CommitmentPackage, Group, Member, MemberIndex, PackageBuilder, RoundHeader, RoundId,
     Signature, Signed,
@@ -31,23 +31,50 @@ impl RoundInput {
         &self.group.descriptor.members[usize::from(member)]
     }
 
-    /// Decodes all commitments in one batch, computes the challenge and signs the header.
+    /// [`Self::prepare_batch`] for one attempt.
     pub fn prepare(&self, signer: &MessageSigner) -> frostproof_frost::Result<PreparedRound> {
-        let message = frostproof_formats::build_message(&self.dispatch.statement);
-        let builder = PackageBuilder::new(&self.group, message, &self.commitments)
-            .expect("member indices are those of the group");
-        let round = Round::from_wire(
-            &self.group.descriptor.group_key.0,
-            &builder.message,
-            &builder.participants,
-        )?;
+        Self::prepare_batch(&[(self, signer)]).remove(0)
+    }
+
+    /// Decodes the commitments of each input, computes its challenge and signs its header.
+    pub(crate) fn prepare_batch(
+        inputs: &[(&Self, &MessageSigner)],
+    ) -> Vec<frostproof_frost::Result<PreparedRound>> {
+        let builders = Vec::from_iter(inputs.iter().map(|(input, _)| {
+            let message = frostproof_formats::build_message(&input.dispatch.statement);
+            PackageBuilder::new(&input.group, message, &input.commitments)
+                .expect("member indices are those of the group")
+        }));
+        let rounds = build_rounds(&Vec::from_iter(inputs.iter().zip(&builders).map(
+            |((input, _), builder)| {
+                let group_key = &input.group.descriptor.group_key.0;
+                frostproof_frost::RoundInput::new(
+                    group_key,
+                    &builder.message,
+                    &builder.participants,
+                )
+            },
+        )));
+        (inputs.iter().zip(builders).zip(rounds))
+            .map(|(((input, signer), builder), round)| {
+                Ok(input.sign_header(builder, round?, signer))
+            })
+            .collect()
+    }
+
+    fn sign_header(
+        &self,
+        builder: PackageBuilder,
+        round: Round,
+        signer: &MessageSigner,
+    ) -> PreparedRound {
         let (package, header) = builder.build(
             self.round_id,
             self.dispatch.request_id,
             round.get_encoded_commitments(),
             round.get_challenge(),
         );
-        Ok(PreparedRound {
+        PreparedRound {
             input: self.clone(),
             round,
             package,
@@ -55,7 +82,7 @@ impl RoundInput {
                 body: header,
                 signature: Signature(signer.sign(&header.to_canonical_bytes())),
             },
-        })
+        }
     }
 }
 

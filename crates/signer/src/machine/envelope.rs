@@ -2,7 +2,7 @@
 
 use std::hint::black_box;
 
-use frostproof_frost::{Error, Nonce, WrappedShare};
+use frostproof_frost::{Error, Nonce, ShareInput, WrappedShare, sign_rounds};
 use frostproof_protocol::{Canonical, ScalarBytes, ShareEnvelope, Signature, Signed};
 
 use super::verification::VerifiedRound;
@@ -17,25 +17,27 @@ impl WrappedShare for SignedEnvelope {
 }
 
 /// Returns one result per round, in order. The rounds may be of any groups and links.
+///
+/// The self-check runs last, on the bytes that the operator key signed, because those are what a
+/// judge sees. A corrupt package hash needs no check: no package matches it, so it proves nothing.
 pub(super) fn create_envelopes(
     keyring: &Keyring,
     rounds: Vec<(&VerifiedRound, Nonce)>,
 ) -> Vec<Result<Signed<ShareEnvelope>, Error>> {
-    (rounds.into_iter())
-        .map(|(round, nonce)| create_envelope(keyring, round, nonce))
-        .collect()
-}
-
-/// The self-check runs last, on the bytes that the operator key signed, because those are what a
-/// judge sees. A corrupt package hash needs no check: no package matches it, so it proves nothing.
-fn create_envelope(
-    keyring: &Keyring,
-    round: &VerifiedRound,
-    nonce: Nonce,
-) -> Result<Signed<ShareEnvelope>, Error> {
-    let membership = &keyring.memberships[&round.package.descriptor_hash];
-    let key_share = (membership.key_share.as_ref()).expect("verify_request requires a key share");
-    let sign_envelope = |share| {
+    let (rounds, inputs): (Vec<_>, Vec<_>) = (rounds.into_iter())
+        .map(|(round, nonce)| {
+            let membership = &keyring.memberships[&round.package.descriptor_hash];
+            let input = ShareInput {
+                round: &round.round,
+                nonce,
+                key_share: (membership.key_share.as_ref())
+                    .expect("a verified round has a key share"),
+            };
+            ((round, membership), input)
+        })
+        .unzip();
+    let sign_envelope = |index: usize, share| {
+        let (round, membership) = rounds[index];
         let bytes = ShareEnvelope {
             package_hash: round.header.body.package_hash,
             identifier: membership.identifier,
@@ -50,10 +52,9 @@ fn create_envelope(
         })?;
         Ok(SignedEnvelope(Signed { body, signature }))
     };
-    Ok(round
-        .round
-        .sign_and_wrap(nonce, key_share, sign_envelope)?
-        .0)
+    (sign_rounds(inputs, sign_envelope).into_iter())
+        .map(|result| Ok(result?.0))
+        .collect()
 }
 
 #[cfg(test)]
@@ -101,7 +102,8 @@ mod tests {
             let sent_package = round.package.clone();
             let membership = keyring.memberships.get_mut(&request.descriptor_hash);
             inject_fault(&mut round, membership.unwrap());
-            let verdicts = create_envelope(&keyring, &round, nonce).map(|envelope| {
+            let result = create_envelopes(&keyring, vec![(&round, nonce)]).remove(0);
+            let verdicts = result.map(|envelope| {
                 [sent_package, round.package].map(|package| {
                     judge_share(peers.get_group(0), &InvalidShareProof { package, envelope })
                 })

@@ -175,5 +175,5 @@ fn fold_lanes<C: Cpu>(cpu: C, sums: &[PositionSums]) -> [Point; LANE_COUNT] {
         chain.double(doubling_count);
         chain.add(&Addends::load(cpu, addends), 0);
     }
-    chain.to_array()
+    chain.get_lanes()
 }

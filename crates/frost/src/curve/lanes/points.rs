@@ -58,7 +58,7 @@ impl<C: Cpu> Points<C> {
         );
     }
 
-    pub fn to_array(&self) -> [Point; LANE_COUNT] {
+    pub fn get_lanes(&self) -> [Point; LANE_COUNT] {
         let mut points = [IDENTITY; LANE_COUNT];
         self.store(points.each_mut());
         points
@@ -140,7 +140,12 @@ impl<C: Cpu> Points<C> {
             let exchanged = array::from_fn(|lane| &addends[lane ^ 1 << level]);
             self.add(&Addends::load(self.get_cpu(), exchanged), 0);
         }
-        output.extend(self.to_array().iter().step_by(group_size).take(group_count));
+        output.extend(
+            self.get_lanes()
+                .iter()
+                .step_by(group_size)
+                .take(group_count),
+        );
     }
 }
 
