@@ -3,12 +3,13 @@
 //! Proposals and look-ups are tasks of their own, so they end even if their clients disconnect.
 
 use std::{
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
 use frostproof_node::get_unix_ms;
-use futures::{FutureExt, future::join_all};
+use frostproof_protocol::Priority;
+use frostproof_replication::ProposalClass;
 use tokio::{
     sync::oneshot,
     time::{Instant, sleep},
@@ -24,14 +25,35 @@ use crate::{
     context::ApiContext,
     disk_space::DiskMonitor,
     group_binding::{confirm_rejection, create_unlisted_group_problem},
-    jobs::Jobs,
+    isolation::IsolationMonitor,
+    jobs::{JobClass, Jobs},
     local_state::LocalState,
+    memory_budget::MemoryPermit,
     problem::{ErrorCode, Problem},
     proposer::Proposer,
     request_body::NewRequest,
 };
 
-type AnswerSender = oneshot::Sender<Answer>;
+/// Backfill waits for admission as long as its call waits for results, within these bounds. The
+/// first paces a client that does not wait, and the second limits how long a stuck group holds memory.
+const MIN_ADMISSION_WAIT: Duration = Duration::from_secs(2);
+const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(30);
+
+/// What the requests of one HTTP call share.
+#[derive(Clone)]
+pub(crate) struct SubmittingCall {
+    pub caller: Caller,
+    pub call_size: CallSize,
+    /// The end of the wait for results.
+    pub deadline: Instant,
+    /// Covers the backfill that waits for admission, even after its client has disconnected.
+    pub backfill_permit: Option<Arc<MemoryPermit>>,
+}
+
+struct AnswerSender {
+    sender: oneshot::Sender<Vec<Answer>>,
+    _backfill_permit: Option<Arc<MemoryPermit>>,
+}
 
 pub(crate) struct AcceptanceDriver {
     acceptor: Mutex<Acceptor<AnswerSender>>,
@@ -40,7 +62,9 @@ pub(crate) struct AcceptanceDriver {
     state: Arc<LocalState>,
     proposer: Arc<Proposer>,
     jobs: Arc<Jobs>,
+    isolation: Arc<IsolationMonitor>,
     shutdown: CancellationToken,
+    started_at: Instant,
 }
 
 impl AcceptanceDriver {
@@ -50,6 +74,7 @@ impl AcceptanceDriver {
         state: Arc<LocalState>,
         proposer: Arc<Proposer>,
         jobs: Arc<Jobs>,
+        isolation: Arc<IsolationMonitor>,
         shutdown: CancellationToken,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -59,16 +84,17 @@ impl AcceptanceDriver {
             state,
             proposer,
             jobs,
+            isolation,
             shutdown,
+            started_at: Instant::now(),
         })
     }
 
-    /// Starts the submissions, and returns a future for their answers, in order. With
-    /// `CallSize::Large` it reads the disk.
+    /// Starts the submission of `requests`, which must not be empty, and returns a future for their
+    /// answers, in order. With `CallSize::Large` it reads the disk.
     pub fn submit_requests(
         self: &Arc<Self>,
-        caller: &Caller,
-        call_size: CallSize,
+        call: &SubmittingCall,
         requests: Vec<Result<NewRequest, Problem>>,
     ) -> impl Future<Output = Vec<Answer>> + use<> {
         let (manifest, reader) = (self.state.get_manifest(), &self.state.reader);
@@ -77,57 +103,37 @@ impl AcceptanceDriver {
                 let group = &request.as_ref().ok()?.group;
                 (manifest.get_group(group).is_none()).then(|| (index, group.clone()))
             }));
-        let edition_check = self.state.check_edition(&manifest);
-        let mut submissions = Vec::with_capacity(requests.len());
-        let mut rejections = Vec::new();
-        let answers = join_all(requests.into_iter().map(|request| {
-            let (sender, receiver) = oneshot::channel();
-            let submission = request.and_then(|request| {
-                Submission::new(
-                    request,
-                    &caller.token,
-                    &manifest,
-                    reader,
-                    &self.authorizer,
-                    get_unix_ms(),
-                    &mut rand::rng(),
-                )
-            });
-            match submission {
-                Err(problem) => rejections.push((sender, problem)),
-                Ok(mut submission) => {
-                    if let Err(problem) = &edition_check {
-                        submission.reject_request(problem);
-                    }
-                    submissions.push((sender, submission))
-                }
-            }
-            receiver.map(|answer| {
-                answer
-                    .map_err(|_| Problem::new(ErrorCode::Unavailable, "this gateway is stopping"))?
-            })
-        }));
-        if !rejections.is_empty() {
-            self.update_acceptor(|acceptor| {
-                for (sender, problem) in rejections {
-                    acceptor.handle_rejection(sender, caller.token.token_hash, problem);
-                }
-            });
+        let request_count = requests.len();
+        let mut submission = Submission::new(
+            requests,
+            &call.caller.token,
+            &manifest,
+            reader,
+            &self.authorizer,
+            get_unix_ms(),
+            &mut rand::rng(),
+        );
+        if let Err(problem) = self.state.check_edition(&manifest) {
+            submission.reject_requests(&problem);
         }
-        let reads_disk = |(_, submission): &(_, Submission)| submission.may_be_stored(reader);
-        if call_size == CallSize::Large || !submissions.iter().any(reads_disk) {
-            self.start_submissions(call_size, std::mem::take(&mut submissions));
-        }
-        let (driver, received_at) = (self.clone(), caller.received_at);
+        let (sender, receiver) = oneshot::channel();
+        let read_job = if call.call_size == CallSize::Small && submission.may_have_stored_request()
+        {
+            let (driver, call) = (self.clone(), call.clone());
+            Some(move || driver.start_submission(&call, sender, submission))
+        } else {
+            self.start_submission(call, sender, submission);
+            None
+        };
+        let (driver, received_at) = (self.clone(), call.caller.received_at);
         async move {
-            if !submissions.is_empty() {
-                let job_driver = driver.clone();
-                driver
-                    .jobs
-                    .run_read(move || job_driver.start_submissions(call_size, submissions))
-                    .await;
+            if let Some(read_job) = read_job {
+                Box::pin(driver.jobs.run_read(read_job)).await;
             }
-            let mut answers = answers.await;
+            let mut answers = receiver.await.unwrap_or_else(|_| {
+                let problem = Problem::from_unavailable("this gateway is stopping");
+                Vec::from_iter((0..request_count).map(|_| Err(problem.clone())))
+            });
             if !unlisted_groups.is_empty() {
                 Box::pin(driver.confirm_unknown_groups(&mut answers, unlisted_groups, received_at))
                     .await;
@@ -143,25 +149,40 @@ impl AcceptanceDriver {
         }
     }
 
-    /// Passes the submissions to the acceptor, after the checks that read the disk.
-    fn start_submissions(
+    /// Passes the submission to the acceptor, after the checks that read the disk.
+    fn start_submission(
         self: &Arc<Self>,
-        call_size: CallSize,
-        mut submissions: Vec<(AnswerSender, Submission)>,
+        call: &SubmittingCall,
+        sender: oneshot::Sender<Vec<Answer>>,
+        mut submission: Submission,
     ) {
-        let disk_check = self.disk_monitor.check_disk_space();
-        for (_, submission) in &mut submissions {
-            submission.reject_if_finished(&self.state.reader);
-            if let Err(problem) = &disk_check {
-                submission.reject_request(problem);
-            }
+        submission.reject_finished_requests(&self.state.reader);
+        if let Err(problem) = self.disk_monitor.check_disk_space() {
+            submission.reject_requests(&problem);
         }
-        self.update_acceptor(|acceptor| {
-            acceptor.set_cluster_view(self.state.get_cluster_view());
-            for (sender, submission) in submissions {
-                acceptor.handle_submission(sender, call_size, submission);
-            }
-        });
+        let received_at = call.caller.received_at;
+        // Only a batch that starts with a live request has backfill without a permit.
+        let admission_deadline = match call.backfill_permit {
+            Some(_) => (call.deadline.min(received_at + MAX_ADMISSION_WAIT))
+                .max(received_at + MIN_ADMISSION_WAIT),
+            None => received_at,
+        };
+        let sender = AnswerSender {
+            sender,
+            _backfill_permit: call.backfill_permit.clone(),
+        };
+        let mut acceptor = self.lock_acceptor();
+        acceptor.set_cluster_view(self.state.get_cluster_view());
+        acceptor.handle_submission(
+            sender,
+            call.call_size,
+            admission_deadline - self.started_at,
+            submission,
+        );
+        drop(acceptor);
+        // The calls that this thread has already received run first, and share the proposal.
+        let driver = self.clone();
+        tokio::spawn(async move { driver.update_acceptor(|_| {}) });
     }
 
     /// Replaces `group_not_found` for each group that the cluster had used by `instant`.
@@ -185,14 +206,18 @@ impl AcceptanceDriver {
         }
     }
 
+    fn lock_acceptor(&self) -> MutexGuard<'_, Acceptor<AnswerSender>> {
+        self.acceptor.lock().expect("acceptor lock is poisoned")
+    }
+
     fn update_acceptor(self: &Arc<Self>, update: impl FnOnce(&mut Acceptor<AnswerSender>)) {
-        let mut acceptor = self.acceptor.lock().expect("acceptor lock is poisoned");
+        let mut acceptor = self.lock_acceptor();
         update(&mut acceptor);
         let outputs = Vec::from_iter(std::iter::from_fn(|| acceptor.poll_output()));
         drop(acceptor);
         for output in outputs {
             match output {
-                Output::Answer(sender, answer) => drop(sender.send(answer)),
+                Output::Answers(call, answers) => drop(call.sender.send(answers)),
                 Output::Propose(proposal) => {
                     drop(tokio::spawn(self.clone().commit_proposal(proposal)))
                 }
@@ -200,15 +225,17 @@ impl AcceptanceDriver {
                     drop(tokio::spawn(self.clone().hold_permit(duration, permit)))
                 }
                 Output::LookUp(look_up) => drop(tokio::spawn(self.clone().run_look_up(look_up))),
+                Output::SetTimer(duration) => drop(tokio::spawn(self.clone().run_timer(duration))),
             }
         }
     }
 
     async fn commit_proposal(self: Arc<Self>, proposal: Proposal) {
-        let driver = self.clone();
+        let (driver, priority) = (self.clone(), proposal.get_priority());
+        let job_class = JobClass::new(proposal.get_call_size(), priority);
         let (proposal, commands) = self
             .jobs
-            .run_computation(None, proposal.get_call_size(), move || {
+            .run_computation(None, job_class, move || {
                 let proposal =
                     proposal.authorize_requests(&driver.authorizer, &driver.state.reader);
                 let commands = proposal
@@ -218,11 +245,14 @@ impl AcceptanceDriver {
                 (proposal, commands)
             })
             .await;
+        let class = match priority {
+            Priority::Normal => ProposalClass::Live,
+            Priority::Backfill => ProposalClass::Backfill,
+        };
         let started_at = Instant::now();
-        let result = self.proposer.propose_commands(commands).await;
-        self.update_acceptor(|acceptor| {
-            acceptor.handle_commit(proposal, result, started_at.elapsed())
-        });
+        let result = self.proposer.propose_in_class(class, commands).await;
+        let duration = started_at.elapsed();
+        self.update_acceptor(|acceptor| acceptor.handle_commit(proposal, result, duration));
     }
 
     async fn hold_permit(self: Arc<Self>, duration: Duration, permit: WindowPermit) {
@@ -230,16 +260,27 @@ impl AcceptanceDriver {
         self.update_acceptor(|acceptor| acceptor.release_permit(permit));
     }
 
-    async fn run_look_up(self: Arc<Self>, look_up: LookUp<AnswerSender>) {
-        let barrier = self.state.barrier.synchronize(Instant::now()).await;
-        let state = self.state.clone();
-        let answers = self.jobs.run_read(move || {
-            let reader = barrier.map(|()| state.reader.clone());
-            look_up.run(reader, &state.get_manifest())
-        });
-        for (sender, answer) in answers.await {
-            drop(sender.send(answer));
+    async fn run_timer(self: Arc<Self>, duration: Duration) {
+        sleep(duration).await;
+        let mut now = self.started_at.elapsed();
+        // The client should try another gateway.
+        if self.shutdown.is_cancelled() || self.isolation.get_token().is_cancelled() {
+            now += MAX_ADMISSION_WAIT;
         }
-        self.update_acceptor(Acceptor::handle_look_up_end);
+        self.update_acceptor(|acceptor| {
+            acceptor.set_cluster_view(self.state.get_cluster_view());
+            acceptor.handle_timeout(now)
+        });
+    }
+
+    async fn run_look_up(self: Arc<Self>, look_up: LookUp) {
+        let barrier = self.state.barrier.synchronize(Instant::now()).await;
+        let driver = self.clone();
+        let job = move || {
+            let reader = barrier.map(|()| driver.state.reader.clone());
+            let result = look_up.run(reader, &driver.state.get_manifest());
+            driver.update_acceptor(|acceptor| acceptor.handle_look_up(result));
+        };
+        self.jobs.run_read(job).await;
     }
 }

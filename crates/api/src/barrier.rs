@@ -120,6 +120,7 @@ pub(crate) fn describe_unreadiness(status: &Status) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
+    use frostproof_replication::ProposalClass;
     use futures::{FutureExt, future::BoxFuture};
     use tokio::sync::Barrier;
 
@@ -129,7 +130,11 @@ mod tests {
     struct PairingLog(Barrier, Status);
 
     impl CommandLog for PairingLog {
-        fn propose(&self, _: Vec<Bytes>) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
+        fn propose(
+            &self,
+            _: ProposalClass,
+            _: Vec<Bytes>,
+        ) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
             std::future::pending().boxed()
         }
 

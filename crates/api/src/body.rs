@@ -38,9 +38,20 @@ impl BodyReader {
         body: Body,
         max_bytes: usize,
     ) -> Result<(Bytes, MemoryPermit), Problem> {
+        (self.read_inspected_body(caller, body, max_bytes, |_| Ok(()))).await
+    }
+
+    /// Passes the buffer to `inspect` whenever it has grown.
+    pub async fn read_inspected_body(
+        &self,
+        caller: &Caller,
+        body: Body,
+        max_bytes: usize,
+        inspect: impl FnMut(&Vec<u8>) -> Result<(), Problem>,
+    ) -> Result<(Bytes, MemoryPermit), Problem> {
         let (token_hash, received_at) = (caller.token.token_hash, caller.received_at);
         let body = self
-            .read_body_of(token_hash, received_at, body, max_bytes)
+            .read_frames(token_hash, received_at, body, max_bytes, inspect)
             .await?;
         // The token may have been revoked, or have expired, during the upload.
         self.authenticator.check_token(&token_hash)?;
@@ -52,8 +63,19 @@ impl BodyReader {
         &self,
         owner: Hash,
         received_at: Instant,
+        body: Body,
+        max_bytes: usize,
+    ) -> Result<(Bytes, MemoryPermit), Problem> {
+        (self.read_frames(owner, received_at, body, max_bytes, |_| Ok(()))).await
+    }
+
+    async fn read_frames(
+        &self,
+        owner: Hash,
+        received_at: Instant,
         mut body: Body,
         max_bytes: usize,
+        mut inspect: impl FnMut(&Vec<u8>) -> Result<(), Problem>,
     ) -> Result<(Bytes, MemoryPermit), Problem> {
         let mut bytes = Vec::new();
         let mut permit = self.budget.create_permit(owner);
@@ -91,6 +113,7 @@ impl BodyReader {
                 return Err(Problem::new(ErrorCode::Unavailable, detail));
             }
             bytes.extend_from_slice(&chunk);
+            inspect(&bytes)?;
         }
     }
 }

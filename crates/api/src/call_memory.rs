@@ -40,6 +40,8 @@ impl UnreadBody {
 pub(crate) struct CallMemory {
     call_budget: Arc<MemoryBudget>,
     response_budget: Arc<MemoryBudget>,
+    /// Backfill is charged here too, so that it fills at most half of each other budget.
+    backfill_budget: Arc<MemoryBudget>,
 }
 
 impl CallMemory {
@@ -47,7 +49,33 @@ impl CallMemory {
         Arc::new(Self {
             call_budget: MemoryBudget::new(options.max_call_memory_bytes),
             response_budget: MemoryBudget::new(options.max_buffered_body_bytes),
+            backfill_budget: MemoryBudget::new(
+                (options.max_call_memory_bytes / 2).min(options.max_buffered_body_bytes),
+            ),
         })
+    }
+
+    /// Returns a permit for no bytes.
+    pub fn create_backfill_permit(&self, owner: Hash) -> MemoryPermit {
+        self.backfill_budget.create_permit(owner)
+    }
+
+    /// Makes `permit` cover a call with `body_bytes`, its response, and `call_bytes` of the call budget.
+    pub fn charge_backfill(
+        &self,
+        permit: &mut MemoryPermit,
+        body_bytes: usize,
+        call_bytes: usize,
+    ) -> Result<(), Problem> {
+        // A response with envelopes has up to twice the size of the body.
+        let size_bytes = call_bytes.max(4 * body_bytes);
+        // A call that exceeds the whole budget runs alone.
+        if permit.try_grow(size_bytes.min(self.backfill_budget.compute_token_limit(0))) {
+            return Ok(());
+        }
+        let detail =
+            "other backfill calls fill this token's part of the memory that backfill may use";
+        Err(Problem::new(ErrorCode::Unavailable, detail))
     }
 
     /// Returns the most that the calls of one token can hold.

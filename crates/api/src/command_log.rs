@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use frostproof_replication::{Replica, Route, Status};
+use frostproof_replication::{ProposalClass, Replica, Route, Status};
 use futures::future::BoxFuture;
 
 /// The log cannot serve the call now. The outcome of a proposal is unknown.
@@ -14,7 +14,11 @@ pub struct LogError(pub String);
 /// Implemented by [`Replica`], and by modelled logs in tests. The API applies its own timeouts.
 pub trait CommandLog: Send + Sync + 'static {
     /// Returns the state machine's responses once `commands` are durable on a majority (D1).
-    fn propose(&self, commands: Vec<Bytes>) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>>;
+    fn propose(
+        &self,
+        class: ProposalClass,
+        commands: Vec<Bytes>,
+    ) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>>;
 
     /// Returns once the local state contains every command that was committed before the call.
     fn read_barrier(&self) -> BoxFuture<'_, Result<(), LogError>>;
@@ -30,9 +34,13 @@ pub trait CommandLog: Send + Sync + 'static {
 }
 
 impl CommandLog for Replica {
-    fn propose(&self, commands: Vec<Bytes>) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
-        Box::pin(async {
-            self.propose_all(commands)
+    fn propose(
+        &self,
+        class: ProposalClass,
+        commands: Vec<Bytes>,
+    ) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
+        Box::pin(async move {
+            self.propose_in_class(class, commands)
                 .await
                 .map_err(|error| LogError(error.to_string()))
         })

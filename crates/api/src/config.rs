@@ -67,7 +67,8 @@ pub struct TlsFiles {
     pub key_file: PathBuf,
 }
 
-/// Limits on requests that are acknowledged and not finished, over the whole cluster.
+/// Limits on requests that are acknowledged and not finished, over the whole cluster. Backfill is
+/// counted apart, and has half of the limits on bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct AdmissionLimits {
@@ -75,6 +76,8 @@ pub struct AdmissionLimits {
     pub max_pending_bytes: usize,
     pub max_pending_requests_per_group: usize,
     pub max_pending_bytes_per_group: usize,
+    pub max_pending_backfill_requests: usize,
+    pub max_pending_backfill_requests_per_group: usize,
     /// New requests get 503 while the data directory's file system has less space than this.
     pub min_free_disk_bytes: u64,
 }
@@ -87,6 +90,9 @@ impl Default for AdmissionLimits {
             // One batch of the largest size fits.
             max_pending_requests_per_group: 12_000,
             max_pending_bytes_per_group: 128 << 20,
+            // Busy groups may use half: a second of work at the rate that one log carries.
+            max_pending_backfill_requests: 96_000,
+            max_pending_backfill_requests_per_group: 36_000,
             // The log can grow by 1 GiB for a lagging peer, and compaction needs space too.
             min_free_disk_bytes: 2 << 30,
         }

@@ -76,7 +76,7 @@ mod tests {
     use std::sync::atomic::{AtomicBool, Ordering};
 
     use bytes::Bytes;
-    use frostproof_replication::Status;
+    use frostproof_replication::{ProposalClass, Status};
     use futures::{
         FutureExt,
         future::{BoxFuture, pending},
@@ -91,7 +91,11 @@ mod tests {
     }
 
     impl CommandLog for SilentLog {
-        fn propose(&self, _: Vec<Bytes>) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
+        fn propose(
+            &self,
+            _: ProposalClass,
+            _: Vec<Bytes>,
+        ) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
             pending().boxed()
         }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::response::{IntoResponse, Response};
-use frostproof_protocol::Hash;
+use frostproof_protocol::{Hash, Priority};
 
 use crate::{
     call_memory::CallMemory,
@@ -12,10 +12,31 @@ use crate::{
     problem::Problem,
 };
 
-/// The three queues bound the blocking threads, each of which holds about a megabyte of heap.
+/// Where a computation runs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum JobClass {
+    /// On the caller's thread.
+    SmallCall,
+    LargeCall,
+    /// On threads of its own, so that no live job waits for one of these.
+    Backfill,
+}
+
+impl JobClass {
+    pub fn new(call_size: CallSize, priority: Priority) -> Self {
+        match (call_size, priority) {
+            (CallSize::Small, _) => Self::SmallCall,
+            (CallSize::Large, Priority::Normal) => Self::LargeCall,
+            (CallSize::Large, Priority::Backfill) => Self::Backfill,
+        }
+    }
+}
+
+/// The queues bound the blocking threads, each of which holds about a megabyte of heap.
 pub(crate) struct Jobs {
     max_job_count: usize,
     computation_queue: Arc<JobQueue>,
+    backfill_queue: Arc<JobQueue>,
     read_queue: Arc<JobQueue>,
     list_queue: Arc<JobQueue>,
     memory: Arc<CallMemory>,
@@ -28,6 +49,8 @@ impl Jobs {
         Arc::new(Self {
             max_job_count,
             computation_queue: JobQueue::new(max_job_count),
+            // One of these threads accepts about 50,000 requests per second.
+            backfill_queue: JobQueue::new(thread_count.div_ceil(4)),
             read_queue: JobQueue::new(2 * thread_count),
             list_queue: JobQueue::new(max_job_count),
             memory,
@@ -51,13 +74,15 @@ impl Jobs {
     pub async fn run_computation<T: Send + 'static>(
         &self,
         owner: JobOwner,
-        call_size: CallSize,
+        class: JobClass,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        match call_size {
-            CallSize::Small => work(),
-            CallSize::Large => self.computation_queue.run_job(owner, work).await,
-        }
+        let queue = match class {
+            JobClass::SmallCall => return work(),
+            JobClass::LargeCall => &self.computation_queue,
+            JobClass::Backfill => &self.backfill_queue,
+        };
+        queue.run_job(owner, work).await
     }
 
     /// Builds a response from many records.
@@ -119,13 +144,14 @@ mod tests {
                     .send(list_job())
                     .map_err(Problem::from_unavailable)
             };
-            let (read_id, computation_id, response) = tokio::join!(
+            let (read_id, computation_id, backfill_id, response) = tokio::join!(
                 jobs.run_read(create_job()),
-                jobs.run_computation(None, CallSize::Large, create_job()),
+                jobs.run_computation(None, JobClass::LargeCall, create_job()),
+                jobs.run_computation(None, JobClass::Backfill, create_job()),
                 jobs.build_list_response(Hash([0; 32]), build_list),
             );
             response.unwrap();
-            [read_id, computation_id]
+            [read_id, computation_id, backfill_id]
         };
         let mut calls = Vec::from_iter((0..JOB_COUNT).map(|index| Box::pin(run_jobs(index))));
         {
@@ -134,7 +160,7 @@ mod tests {
         }
         let mut thread_ids = HashSet::<_>::from_iter(join_all(calls).await.concat());
         thread_ids.extend(list_thread_ids.try_iter());
-        // Four read, one computes and one lists.
-        assert!(thread_ids.len() <= 6, "{} threads", thread_ids.len());
+        // Four read, two compute and one lists.
+        assert!(thread_ids.len() <= 7, "{} threads", thread_ids.len());
     }
 }

@@ -1,19 +1,23 @@
 //! Long polling: the wait of a call for the outcomes of its requests.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
-use frostproof_store::{Outcome, RequestHeader};
-use futures::future::join_all;
+use frostproof_store::{RequestHeader, RequestStatus};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    acceptance::Answer, authentication::Caller, isolation::IsolationMonitor,
+    acceptance::{Acknowledged, Answer},
+    authentication::Caller,
+    isolation::IsolationMonitor,
+    jobs::Jobs,
     local_state::LocalState,
+    problem::Problem,
 };
 
 pub(crate) struct OutcomeWaiter {
     state: Arc<LocalState>,
+    jobs: Arc<Jobs>,
     isolation: Arc<IsolationMonitor>,
     shutdown: CancellationToken,
 }
@@ -21,11 +25,13 @@ pub(crate) struct OutcomeWaiter {
 impl OutcomeWaiter {
     pub fn new(
         state: Arc<LocalState>,
+        jobs: Arc<Jobs>,
         isolation: Arc<IsolationMonitor>,
         shutdown: CancellationToken,
     ) -> Arc<Self> {
         Arc::new(Self {
             state,
+            jobs,
             isolation,
             shutdown,
         })
@@ -42,62 +48,119 @@ impl OutcomeWaiter {
         if deadline <= Instant::now() {
             return;
         }
-        let is_authorized = || {
-            self.state
-                .reader
-                .get_token(&caller.token.token_hash)
-                .is_some()
-        };
-        let requests = (answers.iter_mut().flatten()).filter(|request| request.outcome.is_none());
-        let waits = join_all(requests.map(|request| async {
-            let outcome = self.wait_for_outcome(&request.header).await;
-            request.outcome = outcome.filter(|_| is_authorized());
-        }));
         let isolation = self.isolation.get_token();
         tokio::select! {
             biased;
-            _ = timeout_at(deadline, waits) => {}
+            result = timeout_at(deadline, self.collect_outcomes(caller, answers)) => {
+                if let Ok(Ok(())) = result {
+                    return;
+                }
+            }
             () = isolation.cancelled() => {}
             () = self.shutdown.cancelled() => {}
         }
-        // The read of an outcome that this gateway has applied may have failed, or outlasted the wait.
-        for answer in answers {
-            if let Ok(request) = answer
-                && request.outcome.is_none()
-                && !self.state.reader.is_pending(&request.header.id)
-            {
-                match self.state.read_request(request.header.id).await {
-                    Ok(stored) => {
-                        request.outcome = stored
-                            .filter(|stored| stored.header == request.header)
-                            .and_then(|stored| stored.outcome)
-                            .filter(|_| is_authorized())
-                    }
-                    Err(error) => *answer = Err(error.into()),
+        Box::pin(self.read_applied_outcomes(caller, answers)).await
+    }
+
+    /// Returns when each request has finished, or retention has deleted it.
+    async fn collect_outcomes(
+        &self,
+        caller: &Caller,
+        answers: &mut [Answer],
+    ) -> Result<(), Problem> {
+        let mut requests = Vec::from_iter(
+            (answers.iter_mut().flatten()).filter(|request| request.outcome.is_none()),
+        );
+        while !requests.is_empty() {
+            let headers = requests.iter().map(|request| &request.header);
+            let watch = self.state.reader.watch_outcomes(headers);
+            watch.wait_for_all().await;
+            if !self.is_authorized(caller) {
+                return Ok(());
+            }
+            let mut outcomes = watch.into_outcomes().into_iter();
+            requests.retain_mut(|request| {
+                request.outcome = outcomes.next().flatten().map(Arc::unwrap_or_clone);
+                request.outcome.is_none()
+            });
+            if !requests.is_empty() {
+                Box::pin(self.load_outcomes(caller, &mut requests)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For requests that have finished, or that this gateway has not applied yet. Retains those
+    /// that are pending.
+    async fn load_outcomes(
+        &self,
+        caller: &Caller,
+        requests: &mut Vec<&mut Box<Acknowledged>>,
+    ) -> Result<(), Problem> {
+        let headers = || Vec::from_iter(requests.iter().map(|request| request.header.clone()));
+        let mut statuses = self.read_requests(headers()).await;
+        if statuses.iter().any(|status| matches!(status, Ok(None))) {
+            self.state.barrier.synchronize(Instant::now()).await?;
+            statuses = self.read_requests(headers()).await;
+        }
+        let mut statuses = statuses
+            .into_iter()
+            .collect::<io::Result<Vec<_>>>()?
+            .into_iter();
+        let is_authorized = self.is_authorized(caller);
+        requests.retain_mut(|request| {
+            let status = statuses.next().flatten().filter(|_| is_authorized);
+            status.is_some_and(|status| {
+                request.outcome = status.outcome;
+                request.outcome.is_none()
+            })
+        });
+        Ok(())
+    }
+
+    /// Fills in what this gateway has applied. A request whose read fails is not reported as pending.
+    async fn read_applied_outcomes(&self, caller: &Caller, answers: &mut [Answer]) {
+        let (answers, headers): (Vec<_>, Vec<_>) = (answers.iter_mut())
+            .filter_map(|answer| {
+                let Acknowledged {
+                    header, outcome, ..
+                } = &**answer.as_ref().ok()?;
+                let header = (outcome.is_none() && !self.state.reader.is_pending(&header.id))
+                    .then(|| header.clone())?;
+                Some((answer, header))
+            })
+            .unzip();
+        if headers.is_empty() {
+            return;
+        }
+        let statuses = self.read_requests(headers).await;
+        let is_authorized = self.is_authorized(caller);
+        for (answer, status) in answers.into_iter().zip(statuses) {
+            match (answer.as_mut(), status) {
+                (Ok(request), Ok(Some(status))) if is_authorized => {
+                    request.outcome = status.outcome
                 }
+                (_, Err(error)) => *answer = Err(error.into()),
+                _ => {}
             }
         }
     }
 
-    /// Under retention, the store can hold an earlier or later request with the id in `header`.
-    async fn wait_for_outcome(&self, header: &RequestHeader) -> Option<Outcome> {
-        let (id, reader) = (header.id, &self.state.reader);
-        loop {
-            if (reader.get_pending_request(&id)).is_some_and(|pending| pending.header == *header)
-                && let Some(outcome) = reader.wait_for_outcome(&id).await
-            {
-                return Some(outcome);
-            }
-            // The request has finished, or this gateway has not applied it yet.
-            let stored = self
-                .state
-                .load_request(id, Instant::now(), |_| true)
-                .await
-                .ok()?
-                .filter(|stored| stored.header == *header)?;
-            if stored.outcome.is_some() {
-                return stored.outcome;
-            }
-        }
+    /// Under retention, the store can hold an earlier or later request with the id of a header.
+    async fn read_requests(
+        &self,
+        headers: Vec<RequestHeader>,
+    ) -> Vec<io::Result<Option<RequestStatus>>> {
+        let reader = self.state.reader.clone();
+        let read_request = move |header: RequestHeader| {
+            Ok((reader.get_request(&header.id)?).filter(|stored| stored.header == header))
+        };
+        (self.jobs)
+            .run_read(|| headers.into_iter().map(read_request).collect())
+            .await
+    }
+
+    fn is_authorized(&self, caller: &Caller) -> bool {
+        (self.state.reader.get_token(&caller.token.token_hash)).is_some()
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use frostproof_replication::ProposalClass;
 use frostproof_store::{Command, Response, TokenRecord};
 use tokio::time::Instant;
 
@@ -85,11 +86,19 @@ impl Proposer {
 
     /// Returns one response for each command.
     pub async fn propose_commands(&self, commands: Vec<Bytes>) -> Result<Vec<Response>, Problem> {
+        self.propose_in_class(ProposalClass::Live, commands).await
+    }
+
+    pub async fn propose_in_class(
+        &self,
+        class: ProposalClass,
+        commands: Vec<Bytes>,
+    ) -> Result<Vec<Response>, Problem> {
         let command_count = commands.len();
         if command_count == 0 {
             return Ok(Vec::new());
         }
-        let proposal = self.log.propose(commands);
+        let proposal = self.log.propose(class, commands);
         let isolation = self.isolation.get_token();
         let proposal = isolation.run_until_cancelled(proposal);
         let cause = match tokio::time::timeout(LOG_TIMEOUT, proposal).await {

@@ -257,6 +257,24 @@ pub(crate) fn split_batch(bytes: &Bytes) -> Result<Vec<Bytes>, Problem> {
         .collect())
 }
 
+/// Returns the priority of a batch's first item, if `prefix` holds all of that item and it is valid.
+pub(crate) fn find_first_priority(prefix: &[u8]) -> Option<Priority> {
+    #[derive(Deserialize)]
+    struct Item {
+        #[serde(default)]
+        priority: Option<Priority>,
+    }
+    // `requests` is the only field of a valid body.
+    let item_start = prefix.iter().position(|byte| *byte == b'[')? + 1;
+    let mut deserializer = serde_json::Deserializer::from_slice(&prefix[item_start..]);
+    Some(
+        Item::deserialize(&mut deserializer)
+            .ok()?
+            .priority
+            .unwrap_or_default(),
+    )
+}
+
 /// Keeps at most one item over the limit: 64 MiB of JSON can hold 32 million items.
 fn deserialize_items<'de, D: Deserializer<'de>>(
     deserializer: D,

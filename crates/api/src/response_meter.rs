@@ -29,7 +29,7 @@ use crate::{
 };
 
 /// What a waiting call holds beside its body: its task, its futures and its HTTP/2 stream.
-const CALL_BYTES: usize = 8 << 10;
+pub(crate) const CALL_BYTES: usize = 8 << 10;
 /// So much of the headers, and later of the response, is part of `CALL_BYTES`.
 const INCLUDED_BYTES: usize = 2 << 10;
 /// A connection takes a large response in slices of this size, and buffers about one of them.

@@ -13,8 +13,7 @@ use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
     body::parse_body,
-    jobs::Jobs,
-    limits::CallSize,
+    jobs::{JobClass, Jobs},
     local_state::LocalState,
     problem::{ErrorCode, Problem},
     proposer::Proposer,
@@ -51,7 +50,7 @@ impl Uploader {
     ) -> Result<Option<Command>, Problem> {
         let state = self.state.clone();
         self.jobs
-            .run_computation(None, CallSize::Large, move || create_command(&state))
+            .run_computation(None, JobClass::LargeCall, move || create_command(&state))
             .await
     }
 

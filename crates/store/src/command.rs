@@ -189,6 +189,12 @@ impl Command {
 }
 
 impl Response {
+    pub fn encode(self) -> Bytes {
+        /// The encoding is the variant's index, so it needs no allocation.
+        static INDEXES: [u8; 4] = [0, 1, 2, 3];
+        Bytes::from_static(std::slice::from_ref(&INDEXES[self as usize]))
+    }
+
     pub fn decode(bytes: &[u8]) -> io::Result<Self> {
         borsh::from_slice(bytes)
     }

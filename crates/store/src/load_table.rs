@@ -18,6 +18,18 @@ pub struct PriorityLoads {
     pub backfill: PendingLoad,
 }
 
+impl PriorityLoads {
+    pub fn get_load(&self, priority: Priority) -> PendingLoad {
+        match priority {
+            Priority::Backfill => self.backfill,
+            Priority::Normal => PendingLoad {
+                request_count: self.all.request_count - self.backfill.request_count,
+                size_bytes: self.all.size_bytes - self.backfill.size_bytes,
+            },
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct LoadTable {
     pub(crate) total: PriorityLoads,
@@ -54,10 +66,11 @@ impl LoadTable {
         priority: Priority,
         update: impl Fn(&mut PendingLoad),
     ) {
-        for loads in [
-            &mut self.total,
-            self.groups.entry(group.clone()).or_default(),
-        ] {
+        let group_loads = match self.groups.get_mut(group) {
+            Some(loads) => loads,
+            None => self.groups.entry(group.clone()).or_default(),
+        };
+        for loads in [&mut self.total, group_loads] {
             update(&mut loads.all);
             if priority == Priority::Backfill {
                 update(&mut loads.backfill);

@@ -6,11 +6,10 @@ use std::{
 };
 
 use frostproof_protocol::{Evidence, Hash, Name, RequestId, Statement};
-use tokio::sync::watch;
 
 use crate::{
-    BanRecord, CaseAnswers, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, Outcome,
-    PendingLoad, PriorityLoads, RequestStatus, Subscription, Totals, backend::Backend, keys::Table,
+    BanRecord, CaseAnswers, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, PendingLoad,
+    PriorityLoads, RequestStatus, Subscription, Totals, backend::Backend, keys::Table,
     records::StoredHeader, retention::Tombstone, working_set::WorkingSet,
 };
 
@@ -79,16 +78,6 @@ impl StoreReader {
 
     pub fn is_pending(&self, id: &RequestId) -> bool {
         self.lock().pending.contains_key(id)
-    }
-
-    /// Returns `None` if the request is not pending in the local state, or a snapshot replaces that
-    /// state. Cancel-safe.
-    pub async fn wait_for_outcome(&self, id: &RequestId) -> Option<Outcome> {
-        let mut receiver = (self.lock().pending.get_mut(id)?.outcome_sender)
-            .get_or_insert_with(|| watch::Sender::new(None))
-            .subscribe();
-        let outcome = receiver.wait_for(Option::is_some).await.ok()?;
-        outcome.as_deref().cloned()
     }
 
     /// Returns `None` until the group's first request.

@@ -12,7 +12,7 @@ use crate::{
     backend::{Backend, Generation},
     checkpoint::{Checkpoint, read_checkpoint},
     completeness::verify_sample,
-    keys::{Table, encode_value},
+    keys::Table,
     transaction::Transaction,
     working_set::WorkingSet,
 };
@@ -146,8 +146,8 @@ impl<B: Backend> Store<B> {
         let finished = std::mem::take(&mut working_set.finished);
         drop(working_set);
         for (request, outcome) in finished {
-            if let Some(sender) = request.outcome_sender {
-                sender.send_replace(Some(outcome));
+            for waiter in request.waiters {
+                waiter.complete(outcome.clone());
             }
         }
         Ok(responses)
@@ -199,7 +199,7 @@ impl StateMachine for Store<DiskBackend> {
         Ok(self
             .apply_commands(commands, position)?
             .iter()
-            .map(encode_value)
+            .map(|response| response.encode())
             .collect())
     }
 

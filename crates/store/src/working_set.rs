@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 
 use foldhash::HashMap;
 use frostproof_protocol::{Hash, Name, RequestId};
+use smallvec::SmallVec;
 use tokio::sync::{mpsc, watch};
 
 use crate::{
@@ -15,6 +16,7 @@ use crate::{
     enrollments::EnrollmentCache,
     group_binding::load_group_bindings,
     keys::{Table, parse_sequence},
+    outcome_watch::OutcomeWaiter,
     records::StoredHeader,
     running_time::RunningTime,
     transaction::Transaction,
@@ -63,8 +65,7 @@ pub(crate) struct PendingRequest {
     pub(crate) sequence: u64,
     pub(crate) request: Arc<Request>,
     pub(crate) origin: Option<RequestOrigin>,
-    /// Created for the first waiter, so that requests of other gateways' clients cost nothing.
-    pub(crate) outcome_sender: Option<watch::Sender<Option<Arc<Outcome>>>>,
+    pub(crate) waiters: SmallVec<[OutcomeWaiter; 1]>,
 }
 
 #[derive(Default)]
@@ -201,10 +202,12 @@ impl WorkingSet {
                 origin,
             } => {
                 let binding = GroupBinding::from_request(&request.header, origin.as_ref());
-                let group = request.header.group.clone();
-                let bound = self.group_bindings.entry(group).or_insert(binding);
-                if origin.is_some() {
-                    *bound = binding;
+                match self.group_bindings.get_mut(&request.header.group) {
+                    Some(bound) if origin.is_some() => *bound = binding,
+                    Some(_) => {}
+                    None => {
+                        (self.group_bindings).insert(request.header.group.clone(), binding);
+                    }
                 }
                 let Request { header, statement } = &*request;
                 self.loads
@@ -216,7 +219,7 @@ impl WorkingSet {
                         sequence,
                         request,
                         origin,
-                        outcome_sender: None,
+                        waiters: SmallVec::new(),
                     },
                 );
             }

@@ -408,9 +408,18 @@ async fn waiter_receives_the_outcome() {
     let request = create_request("g", "k", b"");
     apply(&mut store, &[Command::Submit(request.clone())]);
     let reader = store.get_reader();
-    let (outcome, _) = tokio::join!(biased; reader.wait_for_outcome(&request.header.id), async { apply(&mut store, &[create_finish(&request, 9)]) });
-    assert_eq!(outcome.unwrap().finished_at_unix_ms, 9);
-    assert_eq!(reader.wait_for_outcome(&request.header.id).await, None);
+    let other = create_request("g", "other", b"");
+    let watch = reader.watch_outcomes([&other.header, &request.header].into_iter());
+    tokio::join!(biased; watch.wait_for_all(), async { apply(&mut store, &[create_finish(&request, 9)]) });
+    let outcomes = watch.into_outcomes().into_iter();
+    assert!(
+        outcomes
+            .map(|outcome| Some(outcome?.finished_at_unix_ms))
+            .eq([None, Some(9)])
+    );
+    let watch = reader.watch_outcomes([&request.header].into_iter());
+    watch.wait_for_all().await;
+    assert_eq!(watch.into_outcomes(), [None]);
 }
 
 #[test]

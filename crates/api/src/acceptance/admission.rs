@@ -1,12 +1,12 @@
 //! Decides whether a new request fits beside those that are unfinished.
 //!
-//! The more load a group has, the less of the cluster's limits it may fill, so that groups that are
-//! busy, or that cannot sign, do not block the others. The same rule applies again to the backfill
-//! requests alone, with lower limits.
+//! Each priority is counted by itself, so backfill never causes the rejection of a live request. The
+//! more load a group has, the less of the cluster's limits it may fill, so that groups that are busy,
+//! or that cannot sign, do not block the others.
 
 use frostproof_flow::subtract_reserve;
 use frostproof_protocol::Priority;
-use frostproof_store::{PendingLoad, PriorityLoads};
+use frostproof_store::PriorityLoads;
 
 use crate::{
     AdmissionLimits,
@@ -26,33 +26,64 @@ pub(super) struct AdmissionRequest {
     pub group_count: usize,
 }
 
+/// The limit that a request exceeds.
+#[derive(Debug)]
+pub(super) struct Overload {
+    code: ErrorCode,
+    max_count: usize,
+    max_bytes: usize,
+    /// Whether a group with less load may still be admitted.
+    pub is_specific_to_group: bool,
+}
+
+impl From<Overload> for Problem {
+    fn from(overload: Overload) -> Self {
+        let Overload {
+            code,
+            max_count,
+            max_bytes,
+            ..
+        } = overload;
+        let owner = match code {
+            ErrorCode::GroupOverloaded => "the group",
+            _ => "the cluster",
+        };
+        let detail = format_args!(
+            "{owner} has reached the limit for this request of {max_count} pending requests or {max_bytes} pending bytes"
+        );
+        Problem::new(code, detail)
+    }
+}
+
 impl AdmissionLimits {
     /// `total` and `group` are the loads without the new request.
     pub(super) fn check_request(
         &self,
         request: &AdmissionRequest,
         (total, group): (PriorityLoads, PriorityLoads),
-    ) -> Result<(), Problem> {
-        if request.priority == Priority::Backfill {
-            self.check_loads(request, total.backfill, group.backfill, subtract_reserve)?;
-        }
-        self.check_loads(request, total.all, group.all, |limit| limit)
-    }
-
-    /// Each array holds a request count and a size in bytes.
-    fn check_loads(
-        &self,
-        request: &AdmissionRequest,
-        total: PendingLoad,
-        group: PendingLoad,
-        scale_limit: fn(usize) -> usize,
-    ) -> Result<(), Problem> {
-        let group_limits = [
-            self.max_pending_requests_per_group,
-            self.max_pending_bytes_per_group,
-        ]
-        .map(scale_limit);
-        let cluster_limits = [self.max_pending_requests, self.max_pending_bytes].map(scale_limit);
+    ) -> Result<(), Overload> {
+        let [total, group] = [total, group].map(|loads| loads.get_load(request.priority));
+        // Each array holds a request count and a size in bytes.
+        let (cluster_limits, group_limits) = match request.priority {
+            Priority::Normal => (
+                [self.max_pending_requests, self.max_pending_bytes],
+                [
+                    self.max_pending_requests_per_group,
+                    self.max_pending_bytes_per_group,
+                ],
+            ),
+            Priority::Backfill => (
+                [
+                    self.max_pending_backfill_requests,
+                    self.max_pending_bytes / 2,
+                ],
+                [
+                    self.max_pending_backfill_requests_per_group,
+                    self.max_pending_bytes_per_group / 2,
+                ],
+            ),
+        };
+        let has_load = group.request_count > 0;
         let light_limits = group_limits.map(|limit| limit / LIGHT_GROUP_DIVISOR);
         let is_heavy = group.request_count > light_limits[0] || group.size_bytes > light_limits[1];
         let [total, group] = [total, group]
@@ -72,15 +103,18 @@ impl AdmissionLimits {
             };
             limit - reserved.min(limit / 2)
         });
-        for (code, owner, [request_count, size_bytes], [max_count, max_bytes]) in [
-            (ErrorCode::GroupOverloaded, "the group", group, group_limits),
-            (ErrorCode::Overloaded, "the cluster", total, total_limits),
+        for (code, [request_count, size_bytes], [max_count, max_bytes]) in [
+            (ErrorCode::GroupOverloaded, group, group_limits),
+            (ErrorCode::Overloaded, total, total_limits),
         ] {
             if request_count > max_count || size_bytes > max_bytes {
-                let detail = format_args!(
-                    "{owner} has reached the limit for this request of {max_count} pending requests or {max_bytes} pending bytes"
-                );
-                return Err(Problem::new(code, detail));
+                return Err(Overload {
+                    code,
+                    max_count,
+                    max_bytes,
+                    // A smaller request may fit, too.
+                    is_specific_to_group: has_load || size_bytes > max_bytes,
+                });
             }
         }
         Ok(())
@@ -183,32 +217,14 @@ mod tests {
     }
 
     #[test]
-    fn backfill_leaves_capacity_for_normal_requests() {
-        let get_priority = |index| {
-            if index < 2 {
-                Priority::Backfill
-            } else {
-                Priority::Normal
-            }
-        };
-        assert_eq!(fill_groups(get_priority, 4096)[..3], [10_500, 3500, 2000]);
-        assert_eq!(
-            fill_groups(|_| Priority::Backfill, 4096)
-                .iter()
-                .sum::<usize>(),
-            27_938
+    fn priorities_take_no_capacity_from_each_other() {
+        let expected_counts = [Priority::Normal, Priority::Backfill]
+            .map(|priority| fill_groups_with(|_| (priority, 300))[..3].to_vec());
+        assert_eq!(expected_counts[1], [36_000, 12_000, 563]);
+        let counts = fill_groups(
+            |index| [Priority::Normal, Priority::Backfill][index / 1000 % 2],
+            300,
         );
-    }
-
-    #[test]
-    fn stuck_group_leaves_capacity_for_backfill() {
-        let get_priority = |index| {
-            if index == 0 {
-                Priority::Normal
-            } else {
-                Priority::Backfill
-            }
-        };
-        assert_eq!(fill_groups(get_priority, 4096)[..3], [12_000, 4000, 188]);
+        assert_eq!([&counts[..3], &counts[1000..1003]], expected_counts);
     }
 }

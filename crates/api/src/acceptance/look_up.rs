@@ -1,73 +1,122 @@
 //! Answers calls from the store: repeated calls and rejections. Neither has a command of its own
 //! that shows the token to be valid, so the token is checked here, after a read barrier.
 
-use frostproof_protocol::{Hash, Manifest, RequestId};
+use std::mem;
+
+use frostproof_protocol::{Hash, Manifest, Priority, RequestId};
 use frostproof_store::{RequestHeader, RequestOrigin, RequestStatus, StoreReader};
 
-use super::{Acknowledged, Answer};
+use super::{Acknowledged, Answer, calls::AnswerSlot};
 use crate::{
     group_binding::resolve_request_group,
     problem::{ErrorCode, Problem},
 };
 
 /// Holds no payload, because it outlives a call whose client disconnects.
-pub(super) struct WaitingCall<Call> {
-    pub call: Call,
+pub(super) struct WaitingRequest {
+    pub slot: AnswerSlot,
     pub token_hash: Hash,
     pub id: RequestId,
     pub statement_hash: Hash,
+    pub priority: Priority,
     /// The answer unless the request is stored.
-    pub rejection: Option<Problem>,
+    pub rejection: Option<Box<Problem>>,
     /// What this call proposed. The log may commit that twice, and report the second response.
     pub proposed: Option<Box<(RequestHeader, RequestOrigin)>>,
 }
 
-/// A call whose answer depends on no stored request.
-pub(super) struct RejectedCall<Call> {
-    pub call: Call,
-    pub token_hash: Hash,
-    pub problem: Problem,
+/// A request whose answer does not depend on the stored ones.
+struct RejectedRequest {
+    slot: AnswerSlot,
+    token_hash: Hash,
+    problem: Problem,
 }
 
-pub struct LookUp<Call> {
-    pub(super) waiting_calls: Vec<WaitingCall<Call>>,
-    pub(super) rejected_calls: Vec<RejectedCall<Call>>,
+#[derive(Default)]
+pub struct LookUp {
+    priority: Priority,
+    waiting_requests: Vec<WaitingRequest>,
+    rejected_requests: Vec<RejectedRequest>,
 }
 
-impl<Call> Default for LookUp<Call> {
-    fn default() -> Self {
-        Self {
-            waiting_calls: Vec::new(),
-            rejected_calls: Vec::new(),
+pub struct LookUpResult {
+    pub(super) priority: Priority,
+    pub(super) answers: Vec<(AnswerSlot, Answer)>,
+}
+
+/// One look-up of each priority runs at a time. The requests that arrive meanwhile share the next
+/// one, and its read barrier.
+#[derive(Default)]
+pub(super) struct LookUpQueue {
+    /// Indexed by `Priority`.
+    next: [LookUp; 2],
+    is_running: [bool; 2],
+}
+
+impl LookUpQueue {
+    pub fn push_request(&mut self, waiting: WaitingRequest) {
+        self.next[waiting.priority as usize]
+            .waiting_requests
+            .push(waiting);
+    }
+
+    /// Answers with `problem`, unless the token turns out to be revoked.
+    pub fn push_rejection(
+        &mut self,
+        slot: AnswerSlot,
+        token_hash: Hash,
+        priority: Priority,
+        problem: Problem,
+    ) {
+        (self.next[priority as usize].rejected_requests).push(RejectedRequest {
+            slot,
+            token_hash,
+            problem,
+        });
+    }
+
+    pub fn poll_look_up(&mut self) -> Option<LookUp> {
+        let priority = [Priority::Normal, Priority::Backfill]
+            .into_iter()
+            .find(|priority| {
+                let next = &self.next[*priority as usize];
+                let is_empty =
+                    next.waiting_requests.is_empty() && next.rejected_requests.is_empty();
+                !is_empty && !self.is_running[*priority as usize]
+            })?;
+        self.is_running[priority as usize] = true;
+        Some(LookUp {
+            priority,
+            ..mem::take(&mut self.next[priority as usize])
+        })
+    }
+
+    pub fn end_look_up(&mut self, priority: Priority) {
+        let was_running = mem::take(&mut self.is_running[priority as usize]);
+        assert!(was_running, "no look-up is running");
+    }
+}
+
+impl LookUp {
+    /// `reader` must have passed a read barrier that began after this look-up was emitted.
+    pub fn run(self, reader: Result<StoreReader, Problem>, manifest: &Manifest) -> LookUpResult {
+        let get_reader = || reader.as_ref().map_err(Problem::clone);
+        let rejections = self.rejected_requests.into_iter().map(|rejected| {
+            let check = get_reader().and_then(|reader| check_token(reader, &rejected.token_hash));
+            (rejected.slot, check.and(Err(rejected.problem)))
+        });
+        let answers = self.waiting_requests.into_iter().map(|waiting| {
+            let answer = get_reader().and_then(|reader| waiting.find_answer(reader, manifest));
+            (waiting.slot, answer)
+        });
+        LookUpResult {
+            priority: self.priority,
+            answers: rejections.chain(answers).collect(),
         }
     }
 }
 
-impl<Call> LookUp<Call> {
-    pub(super) fn is_empty(&self) -> bool {
-        self.waiting_calls.is_empty() && self.rejected_calls.is_empty()
-    }
-
-    /// `reader` must have passed a read barrier that began after this look-up was emitted.
-    pub fn run(
-        self,
-        reader: Result<StoreReader, Problem>,
-        manifest: &Manifest,
-    ) -> Vec<(Call, Answer)> {
-        let get_reader = || reader.as_ref().map_err(Problem::clone);
-        let rejections = self.rejected_calls.into_iter().map(|rejected| {
-            let check = get_reader().and_then(|reader| check_token(reader, &rejected.token_hash));
-            (rejected.call, check.and(Err(rejected.problem)))
-        });
-        let answers = self.waiting_calls.into_iter().map(|waiting| {
-            let answer = get_reader().and_then(|reader| waiting.find_answer(reader, manifest));
-            (waiting.call, answer)
-        });
-        rejections.chain(answers).collect()
-    }
-}
-
-impl<Call> WaitingCall<Call> {
+impl WaitingRequest {
     fn find_answer(&self, reader: &StoreReader, manifest: &Manifest) -> Answer {
         let stored = reader.get_request(&self.id)?;
         let token_check = check_token(reader, &self.token_hash);
@@ -87,7 +136,8 @@ impl<Call> WaitingCall<Call> {
                 token_check?;
                 let detail =
                     "the request with this idempotency key was rejected or deleted during the call";
-                Err((self.rejection.clone()).unwrap_or_else(|| Problem::from_unavailable(detail)))
+                Err((self.rejection.as_deref().cloned())
+                    .unwrap_or_else(|| Problem::from_unavailable(detail)))
             }
         }
     }

@@ -2,43 +2,46 @@
 //!
 //! The driver passes each [`Submission`] to the [`Acceptor`], and after any input drains
 //! `poll_output`. It commits each [`Proposal`] and reports the result, in any order. For a
-//! [`LookUp`] it passes a read barrier, runs it, and reports its end. Each call gets exactly one
+//! [`LookUp`] it passes a read barrier, runs it, and reports the result. Each request gets exactly one
 //! answer, and none is acknowledged before its commit (D1). An answer other than a failure of the log
 //! follows the call's own commit or a look-up, so a revoked token gets none. Signatures and disk
 //! reads happen in `Submission::new`, proposals and look-ups, which any thread can run.
 
 mod admission;
+mod backfill_queue;
+mod calls;
+mod load_tracker;
 mod look_up;
 mod proposal;
 mod submission;
 #[cfg(test)]
 mod tests;
+mod window;
 
-use std::{
-    collections::{HashMap, VecDeque},
-    mem,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
-use frostproof_protocol::{Group, Hash, Name, Priority, RequestId};
-use frostproof_store::{
-    ClusterView, LoadTable, Outcome, RequestHeader, RequestOrigin, Response, StoreReader,
-};
+use foldhash::HashMap;
+use frostproof_protocol::{Group, Priority, RequestId};
+use frostproof_store::{ClusterView, Outcome, RequestHeader, RequestOrigin, Response, StoreReader};
 
 use self::{
-    admission::AdmissionRequest,
-    look_up::{RejectedCall, WaitingCall},
-    proposal::{ProposalQueue, ProposedRequest, TrafficClass},
-    submission::ValidRequest,
+    backfill_queue::{BackfillQueue, BlockedRequest},
+    calls::{AnswerSlot, CallTable},
+    load_tracker::LoadTracker,
+    look_up::{LookUpQueue, WaitingRequest},
+    proposal::{ProposalLane, ProposalQueue, ProposedRequest},
+    submission::{QueuedRequest, SubmittedRequest, ValidRequest},
 };
 pub use self::{
-    look_up::LookUp,
+    look_up::{LookUp, LookUpResult},
     proposal::{AuthorizedProposal, Proposal, WindowPermit},
     submission::{Authorizer, Submission},
 };
 pub use crate::limits::CallSize;
 use crate::{AdmissionLimits, group_binding::create_mismatch_problem, problem::Problem};
+
+/// How often blocked backfill is offered again. The pending requests last far longer.
+const ADMISSION_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A request that is durable (D1).
 #[derive(Debug)]
@@ -55,100 +58,118 @@ pub struct Acknowledged {
 pub type Answer = Result<Box<Acknowledged>, Problem>;
 
 pub enum Output<Call> {
-    Answer(Call, Answer),
+    /// One answer for each request of the call's submission, in order.
+    Answers(Call, Vec<Answer>),
     Propose(Proposal),
-    LookUp(LookUp<Call>),
+    LookUp(LookUp),
     /// The driver passes the permit to `release_permit` after this long.
     Pause(Duration, WindowPermit),
+    /// The driver calls `handle_timeout` after this long.
+    SetTimer(Duration),
 }
 
-/// One for each gateway. `Call` is whatever the driver needs to deliver an answer.
+/// One for each gateway. `Call` is whatever the driver needs to deliver answers.
 pub struct Acceptor<Call> {
-    limits: AdmissionLimits,
     reader: StoreReader,
-    cluster_view: Arc<ClusterView>,
-    /// The requests that are queued or proposed, each with the call that submitted it and the
-    /// calls that repeated its idempotency key.
-    uncommitted: HashMap<RequestId, (WaitingCall<Call>, Vec<WaitingCall<Call>>)>,
-    /// The load of those requests, until the store counts them.
-    uncommitted_loads: LoadTable,
-    /// The group, priority and size of each proposed request in `uncommitted_loads`.
-    proposed_loads: HashMap<RequestId, (Name, Priority, usize)>,
-    /// The store's `accepted_count` at the last `release_applied_loads`.
-    checked_accepted_count: u64,
-    /// Indexed by `TrafficClass`.
-    queues: [ProposalQueue; TrafficClass::ALL.len()],
-    /// The calls that arrive during one look-up share the next one, and its read barrier.
-    next_look_up: LookUp<Call>,
-    is_look_up_running: bool,
-    outputs: VecDeque<Output<Call>>,
+    calls: CallTable<Call>,
+    backfill_queue: BackfillQueue,
+    is_timer_set: bool,
+    loads: LoadTracker,
+    /// The requests that are admitted and not committed, each with the call that submitted it and
+    /// the calls that repeated its idempotency key.
+    uncommitted: HashMap<RequestId, (WaitingRequest, Vec<WaitingRequest>)>,
+    proposals: ProposalQueue,
+    pauses: VecDeque<(Duration, WindowPermit)>,
+    look_ups: LookUpQueue,
 }
 
 impl<Call> Acceptor<Call> {
     pub fn new(limits: AdmissionLimits, reader: StoreReader) -> Self {
         Self {
-            limits,
+            loads: LoadTracker::new(limits, reader.clone()),
             reader,
-            cluster_view: Arc::default(),
-            uncommitted: HashMap::new(),
-            uncommitted_loads: LoadTable::default(),
-            proposed_loads: HashMap::new(),
-            checked_accepted_count: 0,
-            queues: TrafficClass::ALL.map(ProposalQueue::new),
-            next_look_up: LookUp::default(),
-            is_look_up_running: false,
-            outputs: VecDeque::new(),
+            calls: CallTable::new(),
+            backfill_queue: BackfillQueue::default(),
+            is_timer_set: false,
+            uncommitted: HashMap::default(),
+            proposals: ProposalQueue::new(),
+            pauses: VecDeque::new(),
+            look_ups: LookUpQueue::default(),
         }
     }
 
     pub fn set_cluster_view(&mut self, view: Arc<ClusterView>) {
-        self.cluster_view = view;
+        self.loads.set_cluster_view(view);
     }
 
-    pub fn handle_submission(&mut self, call: Call, call_size: CallSize, submission: Submission) {
+    /// Backfill that exceeds a limit waits for admission until `admission_deadline`.
+    pub fn handle_submission(
+        &mut self,
+        call: Call,
+        call_size: CallSize,
+        admission_deadline: Duration,
+        submission: Submission,
+    ) {
         let Submission {
             token_hash,
-            id,
-            statement_hash,
-            has_idempotency_key,
-            request,
+            requests,
         } = submission;
-        let mut waiting = WaitingCall {
-            call,
-            token_hash,
-            id,
-            statement_hash,
-            rejection: None,
-            proposed: None,
-        };
-        if let Some((_, repeated_calls)) = self.uncommitted.get_mut(&id) {
-            return repeated_calls.push(waiting);
-        }
-        if self.reader.is_pending(&id) {
-            return self.next_look_up.waiting_calls.push(waiting);
-        }
-        match request.and_then(|request| self.admit_request(request)) {
-            Ok(request) => {
-                self.uncommitted.insert(id, (waiting, Vec::new()));
-                let class = TrafficClass::from_request(&request, call_size);
-                self.queues[class as usize].push_request(request);
+        let call_number = self.calls.open_call(call, requests.len());
+        let mut has_backfill = false;
+        self.loads.start_pass();
+        for (index, submitted) in requests.into_iter().enumerate() {
+            let slot = AnswerSlot { call_number, index };
+            let SubmittedRequest {
+                id,
+                statement_hash,
+                priority,
+                has_idempotency_key,
+                may_be_stored,
+                request,
+            } = match submitted {
+                Ok(submitted) => submitted,
+                Err(problem) => {
+                    (self.look_ups).push_rejection(slot, token_hash, Priority::Normal, problem);
+                    continue;
+                }
+            };
+            let waiting = WaitingRequest {
+                slot,
+                token_hash,
+                id,
+                statement_hash,
+                priority,
+                rejection: None,
+                proposed: None,
+            };
+            let Some(waiting) = self.join_earlier_request(waiting, may_be_stored) else {
+                continue;
+            };
+            match request {
+                Ok(request) if priority == Priority::Backfill => {
+                    let queued = Box::new(QueuedRequest { waiting, request });
+                    self.backfill_queue.push_request(queued, admission_deadline);
+                    has_backfill = true;
+                }
+                Ok(request) => match self.loads.admit_request(&request) {
+                    Ok(()) => self.queue_proposal(waiting, request, call_size),
+                    Err(overload) => {
+                        self.reject_request(waiting, has_idempotency_key, overload.into())
+                    }
+                },
+                Err(problem) => self.reject_request(waiting, has_idempotency_key, problem),
             }
-            // Neither load nor a changed manifest may fail the retry of a stored request.
-            Err(problem) if has_idempotency_key => {
-                waiting.rejection = Some(problem);
-                self.next_look_up.waiting_calls.push(waiting);
-            }
-            Err(problem) => self.handle_rejection(waiting.call, token_hash, problem),
+        }
+        if has_backfill {
+            self.admit_backfill(None);
         }
     }
 
-    /// Answers `call` with `problem`, unless its token turns out to be revoked.
-    pub fn handle_rejection(&mut self, call: Call, token_hash: Hash, problem: Problem) {
-        (self.next_look_up.rejected_calls).push(RejectedCall {
-            call,
-            token_hash,
-            problem,
-        });
+    /// A `now` past all deadlines ends the waits for admission.
+    pub fn handle_timeout(&mut self, now: Duration) {
+        assert!(mem::take(&mut self.is_timer_set), "no timer is set");
+        self.loads.start_pass();
+        self.admit_backfill(Some(now));
     }
 
     /// `result` has one response for each command, or the reason why the outcome is unknown.
@@ -158,129 +179,144 @@ impl<Call> Acceptor<Call> {
         result: Result<Vec<Response>, Problem>,
         commit_duration: Duration,
     ) {
-        let class = proposal.permit.class;
+        let lane = proposal.permit.lane;
+        if result.is_ok() {
+            (self.proposals).record_commit(&proposal.permit, commit_duration);
+        }
         match proposal.compute_pause(commit_duration, &self.reader) {
-            Some(pause) if result.is_ok() => self
-                .outputs
-                .push_back(Output::Pause(pause, proposal.permit)),
+            Some(pause) if result.is_ok() => self.pauses.push_back((pause, proposal.permit)),
             _ => self.release_permit(proposal.permit),
         }
         let mut responses = result.iter().flatten();
         for proposed in proposal.requests {
-            let id = proposed.request.header.id;
-            self.release_proposed_load(id);
+            self.loads.release_proposed_request(&proposed.request);
             match &result {
                 Ok(_) if proposed.is_stored => self.handle_response(proposed, Response::Unchanged),
                 Ok(_) => self.handle_response(
                     proposed,
                     *responses.next().expect("each command has a response"),
                 ),
-                Err(problem) => self.fail_calls(id, problem),
+                Err(problem) => self.fail_request(proposed.request.header.id, problem),
             }
         }
         // Otherwise the queued requests would wait for one timeout for each window of them.
         if let Err(problem) = &result {
-            while let Some(request) = self.queues[class as usize].pop_request() {
-                let ValidRequest {
-                    id, group, fields, ..
-                } = request;
-                self.uncommitted_loads.remove_request(
-                    group.get_id(),
-                    fields.priority,
-                    fields.statement.get_size_bytes(),
-                );
-                self.fail_calls(id, problem);
+            while let Some(request) = self.proposals.pop_request(lane) {
+                self.loads.release_queued_request(&request);
+                self.fail_request(request.id, problem);
             }
         }
     }
 
     pub fn release_permit(&mut self, permit: WindowPermit) {
-        self.queues[permit.class as usize].release_permit(permit);
+        self.proposals.release_permit(permit);
     }
 
-    pub fn handle_look_up_end(&mut self) {
-        assert!(
-            mem::take(&mut self.is_look_up_running),
-            "no look-up is running"
-        );
+    pub fn handle_look_up(&mut self, result: LookUpResult) {
+        self.look_ups.end_look_up(result.priority);
+        for (slot, answer) in result.answers {
+            self.calls.set_answer(slot, answer);
+        }
     }
 
     pub fn poll_output(&mut self) -> Option<Output<Call>> {
-        if let Some(output) = self.outputs.pop_front() {
-            return Some(output);
+        if let Some((call, answers)) = self.calls.pop_answered_call() {
+            return Some(Output::Answers(call, answers));
         }
-        if let Some(proposal) = self
-            .queues
-            .iter_mut()
-            .find_map(ProposalQueue::poll_proposal)
-        {
-            for ValidRequest {
-                id, group, fields, ..
-            } in &proposal.requests
-            {
-                let size_bytes = fields.statement.get_size_bytes();
-                (self.proposed_loads)
-                    .insert(*id, (group.get_id().clone(), fields.priority, size_bytes));
-            }
+        if let Some((duration, permit)) = self.pauses.pop_front() {
+            return Some(Output::Pause(duration, permit));
+        }
+        if let Some(proposal) = self.proposals.poll_proposal() {
+            self.loads.record_proposal(&proposal.requests);
             return Some(Output::Propose(proposal));
         }
-        if self.is_look_up_running || self.next_look_up.is_empty() {
+        if !self.backfill_queue.is_empty() && !mem::replace(&mut self.is_timer_set, true) {
+            return Some(Output::SetTimer(ADMISSION_INTERVAL));
+        }
+        self.look_ups.poll_look_up().map(Output::LookUp)
+    }
+
+    /// Returns `waiting` unless a request with its id is uncommitted or pending.
+    fn join_earlier_request(
+        &mut self,
+        waiting: WaitingRequest,
+        may_be_stored: bool,
+    ) -> Option<WaitingRequest> {
+        if let Some((_, repetitions)) = self.uncommitted.get_mut(&waiting.id) {
+            repetitions.push(waiting);
+        } else if may_be_stored && self.reader.is_pending(&waiting.id) {
+            self.look_ups.push_request(waiting);
+        } else {
+            return Some(waiting);
+        }
+        None
+    }
+
+    /// With `now`, also rejects the requests whose deadline has passed.
+    fn admit_backfill(&mut self, now: Option<Duration>) {
+        let mut queue = mem::take(&mut self.backfill_queue);
+        queue.admit_requests(|queued| self.offer_backfill(queued, true));
+        if let Some(now) = now {
+            queue.expire_requests(now, |queued| drop(self.offer_backfill(queued, false)));
+        }
+        self.backfill_queue = queue;
+    }
+
+    /// Returns the request if it must wait on. A request that another gateway has stored meanwhile
+    /// passes through the log again, which leaves it unchanged.
+    fn offer_backfill(
+        &mut self,
+        queued: Box<QueuedRequest>,
+        may_wait: bool,
+    ) -> Option<BlockedRequest> {
+        if let Some((_, repetitions)) = self.uncommitted.get_mut(&queued.waiting.id) {
+            repetitions.push(queued.waiting);
             return None;
         }
-        self.is_look_up_running = true;
-        Some(Output::LookUp(mem::take(&mut self.next_look_up)))
-    }
-
-    fn admit_request(&mut self, request: ValidRequest) -> Result<ValidRequest, Problem> {
-        while let Err(problem) = self.check_limits(&request) {
-            if !self.release_applied_loads() {
-                return Err(problem);
+        match self.loads.admit_request(&queued.request) {
+            Ok(()) => self.queue_proposal(queued.waiting, queued.request, CallSize::Large),
+            // The requests of a group that cannot sign would hold the memory of other groups' backfill.
+            Err(overload) if may_wait && !self.loads.is_group_stalled(&queued.request) => {
+                return Some(BlockedRequest {
+                    queued,
+                    is_specific_to_group: overload.is_specific_to_group,
+                });
+            }
+            Err(overload) => {
+                let has_idempotency_key = queued.request.fields.idempotency_key.is_some();
+                self.reject_request(queued.waiting, has_idempotency_key, overload.into())
             }
         }
-        let ValidRequest { group, fields, .. } = &request;
-        let size_bytes = fields.statement.get_size_bytes();
-        (self.uncommitted_loads).add_request(group.get_id(), fields.priority, size_bytes);
-        Ok(request)
+        None
     }
 
-    fn check_limits(&self, request: &ValidRequest) -> Result<(), Problem> {
-        let group = request.group.get_id();
-        let availability = (self.cluster_view).get_availability(
-            &request.group,
-            &self.reader,
-            request.unenrolled_mask,
-        );
-        let request = AdmissionRequest {
-            priority: request.fields.priority,
-            size_bytes: request.fields.statement.get_size_bytes(),
-            is_group_stalled: availability.count_spare_members() < 0,
-            group_count: request.group_count,
-        };
-        let (pending_total, pending_group) = self.reader.get_pending_loads(group);
-        let (uncommitted_total, uncommitted_group) = self.uncommitted_loads.get_loads(group);
-        let loads = (
-            pending_total + uncommitted_total,
-            pending_group + uncommitted_group,
-        );
-        self.limits.check_request(&request, loads)
+    fn queue_proposal(
+        &mut self,
+        waiting: WaitingRequest,
+        request: ValidRequest,
+        call_size: CallSize,
+    ) {
+        self.uncommitted.insert(request.id, (waiting, Vec::new()));
+        (self.proposals).push_request(ProposalLane::from_request(&request, call_size), request);
     }
 
-    /// A request is pending in the store before its proposal ends, unless this gateway lags.
-    /// Returns whether any request was counted twice.
-    fn release_applied_loads(&mut self) -> bool {
-        let accepted_count = self.reader.get_totals().accepted_count;
-        if mem::replace(&mut self.checked_accepted_count, accepted_count) == accepted_count {
-            return false;
-        }
-        let ids = self.proposed_loads.keys().copied();
-        let applied_ids = Vec::from_iter(ids.filter(|id| self.reader.is_pending(id)));
-        (applied_ids.iter()).for_each(|id| self.release_proposed_load(*id));
-        !applied_ids.is_empty()
-    }
-
-    fn release_proposed_load(&mut self, id: RequestId) {
-        if let Some((group, priority, size_bytes)) = self.proposed_loads.remove(&id) {
-            (self.uncommitted_loads).remove_request(&group, priority, size_bytes);
+    fn reject_request(
+        &mut self,
+        mut waiting: WaitingRequest,
+        has_idempotency_key: bool,
+        problem: Problem,
+    ) {
+        // Neither load nor a changed manifest may fail the retry of a stored request.
+        if has_idempotency_key {
+            waiting.rejection = Some(Box::new(problem));
+            self.look_ups.push_request(waiting);
+        } else {
+            (self.look_ups).push_rejection(
+                waiting.slot,
+                waiting.token_hash,
+                waiting.priority,
+                problem,
+            );
         }
     }
 
@@ -291,11 +327,11 @@ impl<Call> Acceptor<Call> {
             group,
             ..
         } = proposed;
-        let header = request.header.clone();
-        let (mut first_call, repeated_calls) = self.take_calls(header.id);
+        let header = Arc::unwrap_or_clone(request).header;
+        let (mut first, repetitions) = self.take_waiting_requests(header.id);
         // The result may already be known elsewhere when a repeated call arrives.
-        self.next_look_up.waiting_calls.extend(repeated_calls);
-        first_call.rejection = match response {
+        (repetitions.into_iter()).for_each(|waiting| self.look_ups.push_request(waiting));
+        let rejection = match response {
             Response::Applied => {
                 let request = Acknowledged {
                     header,
@@ -304,28 +340,26 @@ impl<Call> Acceptor<Call> {
                     group,
                     is_replayed: false,
                 };
-                let answer = Output::Answer(first_call.call, Ok(Box::new(request)));
-                return self.outputs.push_back(answer);
+                return self.calls.set_answer(first.slot, Ok(Box::new(request)));
             }
             // Each may be the response to a second copy of the command.
             Response::Unchanged => None,
             Response::Conflict => Some(create_mismatch_problem(&header.group)),
             Response::Unauthorized => Some(Problem::from_revoked_token()),
         };
-        first_call.proposed = Some(Box::new((header, origin)));
-        self.next_look_up.waiting_calls.push(first_call);
+        first.rejection = rejection.map(Box::new);
+        first.proposed = Some(Box::new((header, origin)));
+        self.look_ups.push_request(first);
     }
 
-    fn fail_calls(&mut self, id: RequestId, problem: &Problem) {
-        let (first_call, repeated_calls) = self.take_calls(id);
-        let calls = [first_call].into_iter().chain(repeated_calls);
-        self.outputs
-            .extend(calls.map(|waiting| Output::Answer(waiting.call, Err(problem.clone()))));
+    fn fail_request(&mut self, id: RequestId, problem: &Problem) {
+        let (first, repetitions) = self.take_waiting_requests(id);
+        for waiting in [first].into_iter().chain(repetitions) {
+            self.calls.set_answer(waiting.slot, Err(problem.clone()));
+        }
     }
 
-    fn take_calls(&mut self, id: RequestId) -> (WaitingCall<Call>, Vec<WaitingCall<Call>>) {
-        self.uncommitted
-            .remove(&id)
-            .expect("a queued or proposed request has its calls")
+    fn take_waiting_requests(&mut self, id: RequestId) -> (WaitingRequest, Vec<WaitingRequest>) {
+        (self.uncommitted.remove(&id)).expect("a queued or proposed request is in `uncommitted`")
     }
 }

@@ -2,52 +2,74 @@
 
 use std::{sync::Arc, time::Duration};
 
-use frostproof_flow::{FairQueue, PAUSE_FACTOR, SizeClass, WINDOW_BYTES, compute_cost};
+use frostproof_flow::{FairQueue, PAUSE_FACTOR, ROUND_COST, SizeClass, WINDOW_BYTES, compute_cost};
 use frostproof_protocol::{Group, Hash, Name, Priority};
 use frostproof_store::{Command, Request, RequestHeader, RequestOrigin, StoreReader};
 
-use super::{Authorizer, submission::ValidRequest};
+use super::{
+    Authorizer,
+    submission::ValidRequest,
+    window::{Reservation, Window},
+};
 use crate::limits::{CallSize, SMALL_BODY_BYTES};
 
 /// About what a command holds beside its statement.
-const HEADER_BYTES: usize = 512;
+const HEADER_BYTES: usize = 320;
+/// From this duration of a commit on, waiting for a second one delays a release more than sending
+/// twice the bytes delays other calls.
+const LONG_COMMIT_DURATION: Duration = Duration::from_millis(30);
 
-/// Each has its own queue and window, so that no request waits for a much larger one to make room.
+/// Each has its own queue and window, so that no request waits for a much larger one to leave the
+/// window, and no live request for backfill. The first is the most urgent.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum TrafficClass {
+pub(super) enum ProposalLane {
     SmallCall,
     LargeCall,
     /// In a large call, and its bytes cost more than its round.
     LargePayload,
+    Backfill,
+    LargeBackfill,
 }
 
-impl TrafficClass {
-    pub const ALL: [Self; 3] = [Self::SmallCall, Self::LargeCall, Self::LargePayload];
+impl ProposalLane {
+    const ALL: [Self; 5] = [
+        Self::SmallCall,
+        Self::LargeCall,
+        Self::LargePayload,
+        Self::Backfill,
+        Self::LargeBackfill,
+    ];
 
     pub fn from_request(request: &ValidRequest, call_size: CallSize) -> Self {
-        match call_size {
-            CallSize::Small => Self::SmallCall,
-            _ if SizeClass::from_size_bytes(request.fields.statement.get_size_bytes())
-                == SizeClass::Large =>
-            {
-                Self::LargePayload
-            }
-            _ => Self::LargeCall,
+        let size_class = SizeClass::from_size_bytes(request.fields.statement.get_size_bytes());
+        match (request.fields.priority, call_size, size_class) {
+            (Priority::Normal, CallSize::Small, _) => Self::SmallCall,
+            (Priority::Normal, CallSize::Large, SizeClass::Small) => Self::LargeCall,
+            (Priority::Normal, CallSize::Large, SizeClass::Large) => Self::LargePayload,
+            (Priority::Backfill, _, SizeClass::Small) => Self::Backfill,
+            (Priority::Backfill, _, SizeClass::Large) => Self::LargeBackfill,
         }
+    }
+
+    pub fn has_large_payloads(self) -> bool {
+        matches!(self, Self::LargePayload | Self::LargeBackfill)
     }
 }
 
 /// The part of a window that one proposal holds.
 pub struct WindowPermit {
-    pub(super) class: TrafficClass,
-    size_bytes: usize,
+    pub(super) lane: ProposalLane,
+    reservation: Reservation,
+}
+
+struct LaneQueue {
+    requests: FairQueue<Name, ValidRequest>,
+    window: Window,
 }
 
 pub(super) struct ProposalQueue {
-    class: TrafficClass,
-    requests: FairQueue<(Name, Priority), ValidRequest>,
-    /// Exceeds the window by less than one proposal.
-    proposed_bytes: usize,
+    /// Indexed by `ProposalLane`.
+    lanes: [LaneQueue; ProposalLane::ALL.len()],
 }
 
 /// Requests for one log entry.
@@ -73,55 +95,84 @@ pub(super) struct ProposedRequest {
 }
 
 impl ProposalQueue {
-    pub fn new(class: TrafficClass) -> Self {
+    pub fn new() -> Self {
+        let create_lane = |lane| LaneQueue {
+            requests: match lane {
+                // Consecutive requests of one group are signed together.
+                ProposalLane::Backfill => FairQueue::new(|_| 256 * ROUND_COST),
+                _ => FairQueue::default(),
+            },
+            window: Window::default(),
+        };
         Self {
-            class,
-            requests: FairQueue::default(),
-            proposed_bytes: 0,
+            lanes: ProposalLane::ALL.map(create_lane),
         }
     }
 
-    pub fn push_request(&mut self, request: ValidRequest) {
-        let owner = (request.group.get_id().clone(), request.fields.priority);
+    pub fn push_request(&mut self, lane: ProposalLane, request: ValidRequest) {
         let cost = compute_cost(request.fields.statement.get_size_bytes());
-        self.requests.push_back(owner, request, cost);
+        (self.lanes[lane as usize].requests).push_back(
+            request.group.get_id().clone(),
+            request,
+            cost,
+        );
     }
 
-    pub fn pop_request(&mut self) -> Option<ValidRequest> {
-        self.requests.pop().map(|(_, request)| request)
+    pub fn pop_request(&mut self, lane: ProposalLane) -> Option<ValidRequest> {
+        Some(self.lanes[lane as usize].requests.pop()?.1)
     }
 
     pub fn poll_proposal(&mut self) -> Option<Proposal> {
-        if self.requests.is_empty() || self.proposed_bytes >= WINDOW_BYTES {
-            return None;
-        }
+        let lane = ProposalLane::ALL.into_iter().find(|lane| {
+            let LaneQueue { requests, window } = &self.lanes[*lane as usize];
+            !requests.is_empty() && window.has_capacity(self.get_min_window_bytes(*lane))
+        })?;
         let (mut requests, mut size_bytes) = (Vec::new(), 0);
         while size_bytes < SMALL_BODY_BYTES
-            && let Some(request) = self.pop_request()
+            && let Some(request) = self.pop_request(lane)
         {
             size_bytes += HEADER_BYTES + request.fields.statement.get_size_bytes();
             requests.push(request);
         }
-        self.proposed_bytes += size_bytes;
-        let permit = WindowPermit {
-            class: self.class,
-            size_bytes,
-        };
+        let reservation = self.lanes[lane as usize].window.reserve_bytes(size_bytes);
+        let permit = WindowPermit { lane, reservation };
         Some(Proposal { permit, requests })
     }
 
+    pub fn record_commit(&mut self, permit: &WindowPermit, duration: Duration) {
+        // The duration of a large payload is mostly its own transfer.
+        if !permit.lane.has_large_payloads() {
+            (self.lanes[permit.lane as usize].window).record_commit(&permit.reservation, duration);
+        }
+    }
+
+    fn get_min_window_bytes(&self, lane: ProposalLane) -> usize {
+        let base_durations =
+            (self.lanes.iter()).filter_map(|queue| queue.window.get_base_duration());
+        match lane {
+            ProposalLane::Backfill => WINDOW_BYTES / 2,
+            ProposalLane::LargeCall if base_durations.min() >= Some(LONG_COMMIT_DURATION) => {
+                2 * WINDOW_BYTES
+            }
+            _ => WINDOW_BYTES,
+        }
+    }
+
     pub fn release_permit(&mut self, permit: WindowPermit) {
-        self.proposed_bytes = (self.proposed_bytes.checked_sub(permit.size_bytes))
-            .expect("the permit is from this queue");
+        (self.lanes[permit.lane as usize].window).release_bytes(permit.reservation);
     }
 }
 
 impl Proposal {
+    pub fn get_priority(&self) -> Priority {
+        self.requests[0].fields.priority
+    }
+
     /// Only for `CallSize::Large` does `authorize_requests` read the disk.
     pub fn get_call_size(&self) -> CallSize {
-        match self.permit.class {
-            TrafficClass::SmallCall => CallSize::Small,
-            TrafficClass::LargeCall | TrafficClass::LargePayload => CallSize::Large,
+        match self.permit.lane {
+            ProposalLane::SmallCall => CallSize::Small,
+            _ => CallSize::Large,
         }
     }
 
@@ -131,7 +182,7 @@ impl Proposal {
         authorizer: &Authorizer,
         reader: &StoreReader,
     ) -> AuthorizedProposal {
-        let is_large_payload = self.permit.class == TrafficClass::LargePayload;
+        let is_large_payload = self.permit.lane.has_large_payloads();
         let authorize_request = |request: ValidRequest| {
             let ValidRequest {
                 id,
@@ -188,7 +239,7 @@ impl AuthorizedProposal {
         let is_log_shared = || {
             reader.get_totals().accepted_count > self.accepted_count + self.requests.len() as u64
         };
-        (self.permit.class == TrafficClass::LargePayload && is_log_shared())
+        (self.permit.lane.has_large_payloads() && is_log_shared())
             .then(|| commit_duration * PAUSE_FACTOR)
     }
 

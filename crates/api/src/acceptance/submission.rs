@@ -1,15 +1,16 @@
-//! Checks a request against its token and the manifest.
+//! Checks requests against their token and the manifest.
 
 use std::sync::Arc;
 
 use frostproof_frost::MessageSigner;
 use frostproof_protocol::{
-    Authorization, Canonical, Group, Hash, Manifest, PublicKey, RequestId, RequesterSignature,
-    Signature, SigningKey, get_public_key, verify_signature,
+    Authorization, Canonical, Group, Hash, Manifest, Name, Priority, PublicKey, RequestId,
+    RequesterSignature, Signature, SigningKey, get_public_key, verify_signature,
 };
 use frostproof_store::{StoreReader, TokenRecord, derive_request_id};
 use rand::{Rng, RngExt};
 
+use super::look_up::WaitingRequest;
 use crate::{
     authentication::check_scope,
     group_binding::{check_group_ready, create_unknown_group_problem, resolve_group},
@@ -17,14 +18,28 @@ use crate::{
     request_body::NewRequest,
 };
 
-/// A request in a group that its token may use.
+/// The requests of one call, or of one chunk of a batch.
 pub struct Submission {
     pub(super) token_hash: Hash,
-    pub(super) id: RequestId,
-    pub(super) statement_hash: Hash,
-    pub(super) has_idempotency_key: bool,
+    pub(super) requests: Vec<Result<SubmittedRequest, Problem>>,
+}
+
+/// A request in a group that its token may use.
+pub(super) struct SubmittedRequest {
+    pub id: RequestId,
+    pub statement_hash: Hash,
+    pub priority: Priority,
+    pub has_idempotency_key: bool,
+    /// False proves that the local store did not have `id` when the call arrived.
+    pub may_be_stored: bool,
     /// An error applies only if the request is new.
-    pub(super) request: Result<ValidRequest, Problem>,
+    pub request: Result<ValidRequest, Problem>,
+}
+
+/// A valid request that is not admitted yet.
+pub(super) struct QueuedRequest {
+    pub waiting: WaitingRequest,
+    pub request: ValidRequest,
 }
 
 pub(super) struct ValidRequest {
@@ -46,82 +61,134 @@ pub struct Authorizer {
     requester_key: PublicKey,
 }
 
+/// The checks that depend only on the group. Consecutive requests of a group share them.
+struct GroupCheck {
+    name: String,
+    /// An error applies even to the retry of a stored request.
+    id: Result<Name, Problem>,
+    group: Result<Arc<Group>, Problem>,
+    unenrolled_mask: Result<u64, Problem>,
+}
+
+impl GroupCheck {
+    fn new(name: &str, token: &TokenRecord, manifest: &Manifest, reader: &StoreReader) -> Self {
+        let group = resolve_group(manifest, reader, name);
+        let id = (name.parse().map_err(|_| create_unknown_group_problem(name))).and_then(|id| {
+            match check_scope(token, &id) {
+                Ok(()) => Ok(id),
+                Err(problem) => Err(group.clone().err().unwrap_or(problem)),
+            }
+        });
+        let unenrolled_mask = match (&id, &group) {
+            (Ok(_), Ok(group)) => check_group_ready(manifest, reader, group),
+            _ => Ok(0),
+        };
+        Self {
+            name: name.to_owned(),
+            id,
+            group,
+            unenrolled_mask,
+        }
+    }
+}
+
 impl Submission {
+    /// `requests` must not be empty.
     pub fn new(
-        fields: NewRequest,
+        requests: Vec<Result<NewRequest, Problem>>,
         token: &Arc<TokenRecord>,
         manifest: &Manifest,
         reader: &StoreReader,
         authorizer: &Authorizer,
         unix_ms: u64,
         rng: &mut impl Rng,
-    ) -> Result<Self, Problem> {
-        let group_id =
-            (fields.group.parse()).map_err(|_| create_unknown_group_problem(&fields.group))?;
-        let group = resolve_group(manifest, reader, &fields.group);
-        if let Err(problem) = check_scope(token, &group_id) {
-            return group.and(Err(problem));
-        }
-        let statement_hash = fields.statement.compute_hash();
-        let derived_id =
-            (fields.idempotency_key.as_deref()).map(|key| derive_request_id(&group_id, key));
-        let id = derived_id.unwrap_or_else(|| RequestId(rng.random()));
-        let request = group.and_then(|group| {
-            check_group_settings(&group, &fields)?;
-            let unenrolled_mask = check_group_ready(manifest, reader, &group)?;
-            authorizer
-                .check_authorization(&group, statement_hash, fields.authorization)
-                .map_err(|problem| {
-                    match manifest.find_former_gateway(&authorizer.requester_key) {
-                        Some(_) => Problem::new(
-                            ErrorCode::ManifestMismatch,
-                            "this gateway is being removed",
-                        ),
-                        None => problem,
-                    }
-                })?;
-            Ok(ValidRequest {
+    ) -> Self {
+        let mut last_check: Option<GroupCheck> = None;
+        let mut call_id: u64 = rng.random();
+        let check_request = |fields: Result<NewRequest, Problem>| {
+            let fields = fields?;
+            last_check.take_if(|check| check.name != fields.group);
+            let check = last_check
+                .get_or_insert_with(|| GroupCheck::new(&fields.group, token, manifest, reader));
+            let group_id = check.id.as_ref().map_err(Problem::clone)?;
+            let statement_hash = fields.statement.compute_hash();
+            let derived_id =
+                (fields.idempotency_key.as_deref()).map(|key| derive_request_id(group_id, key));
+            let id = derived_id.unwrap_or_else(|| RequestId(rng.random()));
+            let priority = fields.priority;
+            call_id = call_id.wrapping_add(1);
+            let request = check.group.clone().and_then(|group| {
+                check_group_settings(&group, &fields)?;
+                let unenrolled_mask = check.unenrolled_mask.clone()?;
+                authorizer
+                    .check_authorization(&group, statement_hash, fields.authorization)
+                    .map_err(|problem| {
+                        match manifest.find_former_gateway(&authorizer.requester_key) {
+                            Some(_) => Problem::new(
+                                ErrorCode::ManifestMismatch,
+                                "this gateway is being removed",
+                            ),
+                            None => problem,
+                        }
+                    })?;
+                Ok(ValidRequest {
+                    id,
+                    group,
+                    unenrolled_mask,
+                    group_count: manifest.get_groups().len(),
+                    fields,
+                    statement_hash,
+                    token: token.clone(),
+                    call_id,
+                    accepted_at_unix_ms: unix_ms,
+                })
+            });
+            Ok(SubmittedRequest {
                 id,
-                group,
-                unenrolled_mask,
-                group_count: manifest.get_groups().len(),
-                fields,
                 statement_hash,
-                token: token.clone(),
-                call_id: rng.random(),
-                accepted_at_unix_ms: unix_ms,
+                priority,
+                has_idempotency_key: derived_id.is_some(),
+                may_be_stored: derived_id.is_some() && reader.may_contain_request(&id),
+                request,
             })
-        });
-        Ok(Self {
+        };
+        Self {
             token_hash: token.token_hash,
-            id,
-            statement_hash,
-            has_idempotency_key: derived_id.is_some(),
-            request,
-        })
-    }
-
-    /// Rejects the request if it is new.
-    pub(crate) fn reject_request(&mut self, problem: &Problem) {
-        if self.request.is_ok() {
-            self.request = Err(problem.clone());
+            requests: requests.into_iter().map(check_request).collect(),
         }
     }
 
-    pub(crate) fn may_be_stored(&self, reader: &StoreReader) -> bool {
-        self.has_idempotency_key && reader.may_contain_request(&self.id)
+    /// Rejects the requests that are new.
+    pub(crate) fn reject_requests(&mut self, problem: &Problem) {
+        (self.requests.iter_mut().flatten())
+            .for_each(|submitted| submitted.reject_request(problem));
+    }
+
+    /// Returns whether `reject_finished_requests` reads the disk.
+    pub(crate) fn may_have_stored_request(&self) -> bool {
+        (self.requests.iter().flatten()).any(|submitted| submitted.may_be_stored)
     }
 
     /// Leaves the retry of a finished request to a look-up, so that it neither counts against the
     /// admission limits nor passes through the log. Only the look-up's read barrier shows whether
-    /// retention has deleted that request since. Reads the disk.
-    pub(crate) fn reject_if_finished(&mut self, reader: &StoreReader) {
-        if self.may_be_stored(reader)
-            && let Ok(Some(stored)) = reader.get_request(&self.id)
-            && stored.outcome.is_some()
-        {
-            let detail = "the request with this idempotency key was deleted during the call";
-            self.reject_request(&Problem::new(ErrorCode::Unavailable, detail));
+    /// retention has deleted that request since.
+    pub(crate) fn reject_finished_requests(&mut self, reader: &StoreReader) {
+        for submitted in self.requests.iter_mut().flatten() {
+            if submitted.may_be_stored
+                && let Ok(Some(stored)) = reader.get_request(&submitted.id)
+                && stored.outcome.is_some()
+            {
+                let detail = "the request with this idempotency key was deleted during the call";
+                submitted.reject_request(&Problem::from_unavailable(detail));
+            }
+        }
+    }
+}
+
+impl SubmittedRequest {
+    fn reject_request(&mut self, problem: &Problem) {
+        if self.request.is_ok() {
+            self.request = Err(problem.clone());
         }
     }
 }

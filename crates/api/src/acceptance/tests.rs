@@ -2,12 +2,13 @@ use frostproof_evidence::fixture::{Fixture, derive_node_key};
 use frostproof_flow::WINDOW_BYTES;
 use frostproof_protocol::{Format, Manifest, Priority, RequesterEntry, Statement, get_public_key};
 use frostproof_replication::AppliedPosition;
-use frostproof_store::{Command, MemoryBackend, Store};
+use frostproof_store::{Command, MemoryBackend, RefusalCode, RequestResult, Store};
 
 use super::*;
 use crate::{NewRequest, create_admin_token_command, problem::ErrorCode};
 
 const COMMIT_DURATION: Duration = Duration::from_millis(20);
+const ADMISSION_DEADLINE: Duration = Duration::from_secs(2);
 
 /// A call is identified by its number.
 struct Harness {
@@ -17,7 +18,9 @@ struct Harness {
     authorizer: Authorizer,
     command_count: u64,
     proposals: VecDeque<AuthorizedProposal>,
-    look_up: Option<LookUp<usize>>,
+    look_ups: VecDeque<LookUp>,
+    priority: Priority,
+    is_timer_set: bool,
     look_up_count: usize,
     pauses: Vec<Duration>,
     answers: Vec<Option<Answer>>,
@@ -46,7 +49,9 @@ impl Harness {
             authorizer: Authorizer::new(&node_key),
             command_count: 0,
             proposals: VecDeque::new(),
-            look_up: None,
+            look_ups: VecDeque::new(),
+            priority: Priority::Normal,
+            is_timer_set: false,
             look_up_count: 0,
             pauses: Vec::new(),
             answers: Vec::new(),
@@ -70,13 +75,13 @@ impl Harness {
             },
             authorization: None,
             deadline_seconds: 1,
-            priority: Priority::Normal,
+            priority: self.priority,
             release: None,
         };
         let reader = self.store.get_reader();
         let token = &reader.list_tokens()[0];
         let submission = Submission::new(
-            request,
+            vec![Ok(request)],
             token,
             &self.manifest,
             &reader,
@@ -84,8 +89,12 @@ impl Harness {
             0,
             &mut rand::rng(),
         );
-        self.acceptor
-            .handle_submission(self.answers.len(), call_size, submission.unwrap());
+        self.acceptor.handle_submission(
+            self.answers.len(),
+            call_size,
+            ADMISSION_DEADLINE,
+            submission,
+        );
         self.answers.push(None);
         self.collect_outputs();
     }
@@ -102,9 +111,10 @@ impl Harness {
     fn collect_outputs(&mut self) {
         while let Some(output) = self.acceptor.poll_output() {
             match output {
-                Output::Answer(call, answer) => {
-                    assert!(self.answers[call].replace(answer).is_none())
+                Output::Answers(call, mut answers) => {
+                    assert!(self.answers[call].replace(answers.remove(0)).is_none())
                 }
+                Output::SetTimer(_) => assert!(!mem::replace(&mut self.is_timer_set, true)),
                 Output::Propose(proposal) => self.proposals.push_back(
                     proposal.authorize_requests(&self.authorizer, &self.store.get_reader()),
                 ),
@@ -112,7 +122,7 @@ impl Harness {
                     self.pauses.push(duration);
                     self.acceptor.release_permit(permit);
                 }
-                Output::LookUp(look_up) => assert!(self.look_up.replace(look_up).is_none()),
+                Output::LookUp(look_up) => self.look_ups.push_back(look_up),
             }
         }
     }
@@ -131,17 +141,41 @@ impl Harness {
                 let responses = self.apply_commands(proposal.create_commands().collect());
                 self.acceptor
                     .handle_commit(proposal, Ok(responses), COMMIT_DURATION);
-            } else if let Some(look_up) = self.look_up.take() {
+            } else if let Some(look_up) = self.look_ups.pop_front() {
                 self.look_up_count += 1;
-                for (call, answer) in look_up.run(Ok(self.store.get_reader()), &self.manifest) {
-                    assert!(self.answers[call].replace(answer).is_none());
-                }
-                self.acceptor.handle_look_up_end();
+                let result = look_up.run(Ok(self.store.get_reader()), &self.manifest);
+                self.acceptor.handle_look_up(result);
             } else {
                 return groups;
             }
             self.collect_outputs();
         }
+    }
+
+    fn fire_timer(&mut self, now: Duration) {
+        assert!(mem::take(&mut self.is_timer_set));
+        self.acceptor.handle_timeout(now);
+        self.collect_outputs();
+        self.run_until_idle();
+    }
+
+    fn finish_request(&mut self, call: usize) {
+        let request = self.answers[call].as_ref().unwrap().as_ref().unwrap();
+        let result = RequestResult::Refused {
+            code: RefusalCode::Cancelled,
+            detail: String::new(),
+        };
+        self.apply_commands(vec![Command::Finish {
+            request_id: request.header.id,
+            outcome: Outcome {
+                finished_at_unix_ms: 0,
+                result,
+            },
+        }]);
+    }
+
+    fn list_unanswered_calls(&self) -> Vec<usize> {
+        Vec::from_iter((0..self.answers.len()).filter(|call| self.answers[*call].is_none()))
     }
 
     /// Returns for each call whether it was a replay, or the status of its rejection.
@@ -311,4 +345,64 @@ fn failed_commit_of_a_large_payload_fails_no_queued_small_call() {
     (harness.acceptor).handle_commit(proposal, result, COMMIT_DURATION);
     harness.run_until_idle();
     assert_eq!(harness.summarize_answers()[1..], [Ok(false); 40]);
+}
+
+fn create_backfill_harness(max_pending_backfill_requests_per_group: usize) -> Harness {
+    let mut harness = Harness::new(AdmissionLimits {
+        max_pending_backfill_requests_per_group,
+        ..create_group_limit(1)
+    });
+    harness.priority = Priority::Backfill;
+    harness
+}
+
+#[test]
+fn backfill_waits_for_capacity_in_order_until_its_deadline() {
+    let mut harness = create_backfill_harness(1);
+    for key in ["a", "b", "b", "c"] {
+        harness.submit_request(CallSize::Small, 0, key, 1);
+    }
+    harness.run_until_idle();
+    harness.fire_timer(ADMISSION_DEADLINE / 4);
+    assert_eq!(harness.list_unanswered_calls(), [1, 2, 3]);
+    harness.finish_request(0);
+    harness.fire_timer(ADMISSION_DEADLINE / 2);
+    assert_eq!(harness.list_unanswered_calls(), [3]);
+    harness.fire_timer(ADMISSION_DEADLINE);
+    assert_eq!(
+        harness.summarize_answers(),
+        [Ok(false), Ok(false), Ok(true), Err(429)]
+    );
+    assert!(!harness.is_timer_set);
+}
+
+#[test]
+fn blocked_backfill_delays_no_retry_other_group_or_live_request() {
+    let mut harness = create_backfill_harness(1);
+    for (group_index, key) in [(0, "a"), (0, "blocked"), (0, "a"), (1, "a")] {
+        harness.submit_request(CallSize::Small, group_index, key, 1);
+        harness.run_until_idle();
+    }
+    // Even with the key of the blocked request.
+    harness.priority = Priority::Normal;
+    harness.submit_request(CallSize::Small, 0, "blocked", 1);
+    harness.run_until_idle();
+    assert_eq!(harness.list_unanswered_calls(), [1]);
+    harness.fire_timer(ADMISSION_DEADLINE);
+    assert_eq!(
+        harness.summarize_answers(),
+        [Ok(false), Ok(true), Ok(true), Ok(false), Ok(false)]
+    );
+}
+
+#[test]
+fn backfill_puts_one_small_window_ahead_of_a_live_request() {
+    let mut harness = create_backfill_harness(10_000);
+    (0..3000).for_each(|key| harness.submit_request(CallSize::Large, key % 3, key, 300));
+    harness.priority = Priority::Normal;
+    harness.submit_request(CallSize::Large, 3, "live", 300);
+    let groups = harness.run_until_idle();
+    let position = groups.iter().position(|group| group == "group-3").unwrap();
+    assert!(position < WINDOW_BYTES / 2 / 600, "{position}");
+    assert_eq!(harness.summarize_answers(), [Ok(false); 3001]);
 }

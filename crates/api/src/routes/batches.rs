@@ -1,7 +1,7 @@
 //! Submitting a batch. Its chunks are parsed, committed, awaited and encoded independently, so the
 //! first requests are signed while the last are parsed, and the response is ready with the last result.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
     body::{Body, Bytes},
@@ -9,23 +9,27 @@ use axum::{
     http::{HeaderName, header},
     response::{IntoResponse, Response},
 };
+use frostproof_protocol::Priority;
 use futures::{future::join_all, stream};
 use serde::Serialize;
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::{sync::Semaphore, time::sleep};
 use utoipa::ToSchema;
 
 use super::submit::SubmissionParts;
 use crate::{
     acceptance::CallSize,
+    acceptance_driver::SubmittingCall,
     authentication::{Caller, Submitter},
-    call_memory::CallMemory,
     extract::{Query, WaitQuery},
+    jobs::JobClass,
     limits::SMALL_BODY_BYTES,
+    memory_budget::MemoryPermit,
     metrics::ApiMetrics,
     openapi,
     problem::{ErrorCode, Problem},
-    request_body::{NewRequest, split_batch},
+    request_body::{NewRequest, find_first_priority, split_batch},
     request_view::RequestView,
+    response_meter::CALL_BYTES,
     routing::RecordedCall,
 };
 
@@ -34,6 +38,8 @@ const MAX_BATCH_BODY_BYTES: usize = 64 << 20;
 const ITEM_BYTES: usize = 2 << 10;
 /// A small body holds more items than this only if they are nearly empty.
 const MAX_SMALL_CALL_ITEM_COUNT: usize = 1000;
+/// Before the 503 for backfill that exceeds its memory, since a client may send again at once.
+const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(ToSchema)]
 #[expect(
@@ -55,12 +61,18 @@ enum BatchResult {
 struct BatchCall {
     parts: Arc<SubmissionParts>,
     metrics: ApiMetrics,
-    caller: Caller,
+    call: SubmittingCall,
     query: WaitQuery,
-    deadline: Instant,
-    call_size: CallSize,
+    job_class: JobClass,
     /// Keeps this call from queueing all of its jobs ahead of other calls' jobs.
     job_permits: Semaphore,
+}
+
+struct BatchBody {
+    bytes: Bytes,
+    _permit: MemoryPermit,
+    /// `Some` if the first item is backfill.
+    backfill_permit: Option<MemoryPermit>,
 }
 
 struct EncodedChunk {
@@ -73,57 +85,112 @@ struct EncodedChunk {
 
 /// Submit up to 10,000 requests
 ///
-/// Items succeed or fail independently. `wait` applies to the whole batch.
+/// Items succeed or fail independently. `wait` applies to the whole batch. If the first item is
+/// backfill, items beyond the limits wait for admission for `wait`, but for 2 to 30 s, before they get 429.
 #[utoipa::path(
     post, path = "/v1/batches", tag = "requests", params(WaitQuery, RecordedCall), request_body = openapi::Batch,
     responses((status = 200, description = "One result for each item", body = BatchResults), (status = 413)),
 )]
 pub(super) async fn submit_batch(
     State(parts): State<Arc<SubmissionParts>>,
-    State(memory): State<Arc<CallMemory>>,
     State(metrics): State<ApiMetrics>,
     submitter: Submitter,
     _: RecordedCall,
     query: Result<Query<WaitQuery>, Problem>,
     body: Body,
 ) -> Result<Response, Problem> {
-    let submit = async |caller: &Caller| {
-        process_batch(parts, memory, metrics, caller.clone(), query?.0, body).await
-    };
-    let chunks = submitter.run(submit).await?;
+    let submit =
+        async |caller: &Caller| process_batch(parts, metrics, caller.clone(), query?.0, body).await;
+    let (chunks, backfill_permit) = submitter.run(submit).await?;
     if chunks.is_empty() {
         submitter.confirm_token().await?;
     } else if chunks.iter().all(|chunk| chunk.is_unauthenticated) {
         return Err(Problem::from_revoked_token());
     }
-    Ok(build_response(chunks))
+    Ok(build_response(chunks, backfill_permit))
+}
+
+async fn read_batch(
+    parts: &SubmissionParts,
+    caller: &Caller,
+    body: Body,
+) -> Result<BatchBody, Problem> {
+    let (mut priority, mut inspected_bytes, mut backfill_permit) = (None, 0, None);
+    let mut is_refused = false;
+    let inspect = |bytes: &Vec<u8>| {
+        // A first item that is larger counts as live. The doubling keeps the work linear.
+        if priority.is_none()
+            && inspected_bytes < SMALL_BODY_BYTES
+            && (bytes.len() >= 2 * inspected_bytes || bytes.len() == bytes.capacity())
+        {
+            inspected_bytes = bytes.len();
+            priority = find_first_priority(&bytes[..bytes.len().min(SMALL_BODY_BYTES)]);
+        }
+        if priority != Some(Priority::Backfill) {
+            return Ok(());
+        }
+        let permit = backfill_permit
+            .get_or_insert_with(|| parts.memory.create_backfill_permit(caller.token.token_hash));
+        (parts
+            .memory
+            .charge_backfill(permit, bytes.capacity(), CALL_BYTES))
+        .inspect_err(|_| is_refused = true)
+    };
+    let result = (parts.bodies)
+        .read_inspected_body(caller, body, MAX_BATCH_BODY_BYTES, inspect)
+        .await;
+    if is_refused {
+        backfill_permit = None;
+        sleep(REFUSAL_DELAY).await;
+    }
+    let (bytes, _permit) = result?;
+    Ok(BatchBody {
+        bytes,
+        _permit,
+        backfill_permit,
+    })
 }
 
 async fn process_batch(
     parts: Arc<SubmissionParts>,
-    memory: Arc<CallMemory>,
     metrics: ApiMetrics,
     caller: Caller,
     query: WaitQuery,
     body: Body,
-) -> Result<Vec<EncodedChunk>, Problem> {
+) -> Result<(Vec<EncodedChunk>, Option<Arc<MemoryPermit>>), Problem> {
     let deadline = query.compute_deadline(caller.received_at)?;
-    let (bytes, _body_permit) = parts
-        .bodies
-        .read_body(&caller, body, MAX_BATCH_BODY_BYTES)
-        .await?;
-    let mut call_size = CallSize::from_body_bytes(bytes.len());
-    let token_hash = caller.token.token_hash;
-    let (item_count, chunks, _item_permit) = parts
+    let BatchBody {
+        bytes,
+        _permit,
+        mut backfill_permit,
+    } = read_batch(&parts, &caller, body).await?;
+    let (mut call_size, priority) = match backfill_permit {
+        Some(_) => (CallSize::Large, Priority::Backfill),
+        None => (CallSize::from_body_bytes(bytes.len()), Priority::Normal),
+    };
+    let (token_hash, memory) = (caller.token.token_hash, parts.memory.clone());
+    let (item_count, chunks, _item_permit, backfill_permit) = parts
         .jobs
-        .run_computation(Some(token_hash), call_size, move || {
-            let items = split_batch(&bytes)?;
-            // The largest batch fits into any budget.
-            let max_bytes = memory.compute_max_call_bytes() / 2;
-            let permit =
-                memory.charge_call(token_hash, (items.len() * ITEM_BYTES).min(max_bytes))?;
-            Ok::<_, Problem>((items.len(), group_into_chunks(items), permit))
-        })
+        .run_computation(
+            Some(token_hash),
+            JobClass::new(call_size, priority),
+            move || {
+                let items = split_batch(&bytes)?;
+                // The largest batch fits into any budget.
+                let item_bytes =
+                    (items.len() * ITEM_BYTES).min(memory.compute_max_call_bytes() / 2);
+                if let Some(permit) = &mut backfill_permit {
+                    memory.charge_backfill(permit, bytes.len(), item_bytes)?;
+                }
+                let permit = memory.charge_call(token_hash, item_bytes)?;
+                Ok::<_, Problem>((
+                    items.len(),
+                    group_into_chunks(items),
+                    permit,
+                    backfill_permit,
+                ))
+            },
+        )
         .await?;
     if item_count > MAX_SMALL_CALL_ITEM_COUNT {
         call_size = CallSize::Large;
@@ -132,12 +199,17 @@ async fn process_batch(
         job_permits: Semaphore::new(parts.jobs.get_max_job_count()),
         parts,
         metrics,
-        caller,
+        call: SubmittingCall {
+            caller,
+            call_size,
+            deadline,
+            backfill_permit: backfill_permit.map(Arc::new),
+        },
         query,
-        deadline,
-        call_size,
+        job_class: JobClass::new(call_size, priority),
     };
-    Ok(join_all(chunks.into_iter().map(|items| call.process_chunk(items))).await)
+    let chunks = join_all(chunks.into_iter().map(|items| call.process_chunk(items))).await;
+    Ok((chunks, call.call.backfill_permit))
 }
 
 /// No chunk is empty.
@@ -156,8 +228,7 @@ fn group_into_chunks(items: Vec<Bytes>) -> Vec<Vec<Bytes>> {
 
 impl BatchCall {
     async fn process_chunk(&self, items: Vec<Bytes>) -> EncodedChunk {
-        let (caller, query) = (self.caller.clone(), self.query);
-        let call_size = self.call_size;
+        let (call, query) = (self.call.clone(), self.query);
         let (statements, answers) = self
             .run_job(move |parts| {
                 let requests =
@@ -169,16 +240,14 @@ impl BatchCall {
                 );
                 (
                     statements,
-                    parts
-                        .acceptance
-                        .submit_requests(&caller, call_size, requests),
+                    parts.acceptance.submit_requests(&call, requests),
                 )
             })
             .await;
         let mut answers = answers.await;
         self.parts
             .outcomes
-            .wait_for_outcomes(&self.caller, &mut answers, self.deadline)
+            .wait_for_outcomes(&self.call.caller, &mut answers, self.call.deadline)
             .await;
 
         let metrics = self.metrics.clone();
@@ -218,15 +287,18 @@ impl BatchCall {
         self.parts
             .jobs
             .run_computation(
-                Some(self.caller.token.token_hash),
-                self.call_size,
+                Some(self.call.caller.token.token_hash),
+                self.job_class,
                 move || work(&parts),
             )
             .await
     }
 }
 
-fn build_response(chunks: Vec<EncodedChunk>) -> Response {
+fn build_response(
+    chunks: Vec<EncodedChunk>,
+    backfill_permit: Option<Arc<MemoryPermit>>,
+) -> Response {
     let retry_after = chunks.iter().find_map(|chunk| chunk.retry_after.clone());
     let results = chunks
         .into_iter()
@@ -241,7 +313,11 @@ fn build_response(chunks: Vec<EncodedChunk>) -> Response {
         header::CONTENT_LENGTH,
         parts.iter().map(Bytes::len).sum::<usize>(),
     )];
-    let body = Body::from_stream(stream::iter(parts.into_iter().map(Ok::<_, Infallible>)));
+    let body = Body::from_stream(stream::iter(parts.into_iter().map(move |part| {
+        // The permit lasts until the client has read the response.
+        let _permit = &backfill_permit;
+        Ok::<_, Infallible>(part)
+    })));
     (
         retry_after,
         content_length,

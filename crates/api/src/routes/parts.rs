@@ -70,13 +70,19 @@ impl Parts {
         let proposer = Proposer::new(log.clone(), isolation.clone(), state.clone());
         let authenticator = Authenticator::new(context.reader.clone(), barrier);
         let bodies = BodyReader::new(options.max_buffered_body_bytes, authenticator.clone());
-        let outcomes = OutcomeWaiter::new(state.clone(), isolation, shutdown.clone());
+        let outcomes = OutcomeWaiter::new(
+            state.clone(),
+            jobs.clone(),
+            isolation.clone(),
+            shutdown.clone(),
+        );
         let acceptance = AcceptanceDriver::new(
             context,
             options.admission,
             state.clone(),
             proposer.clone(),
             jobs.clone(),
+            isolation,
             shutdown.clone(),
         );
         Arc::new(Self {
@@ -88,6 +94,7 @@ impl Parts {
             submission: Arc::new(SubmissionParts {
                 bodies: bodies.clone(),
                 jobs: jobs.clone(),
+                memory: memory.clone(),
                 acceptance,
                 outcomes: outcomes.clone(),
                 state: state.clone(),

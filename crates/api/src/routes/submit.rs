@@ -8,21 +8,23 @@ use axum::{
     http::HeaderMap,
     response::{IntoResponse, Response},
 };
-use frostproof_protocol::MAX_PAYLOAD_BYTES;
+use frostproof_protocol::{MAX_PAYLOAD_BYTES, Priority};
 
 use crate::{
     acceptance::CallSize,
-    acceptance_driver::AcceptanceDriver,
+    acceptance_driver::{AcceptanceDriver, SubmittingCall},
     authentication::{Caller, Submitter},
     body::BodyReader,
+    call_memory::CallMemory,
     extract::{Path, Query, WaitQuery},
-    jobs::Jobs,
+    jobs::{JobClass, Jobs},
     local_state::LocalState,
     openapi,
     outcomes::OutcomeWaiter,
     problem::Problem,
     request_body::NewRequest,
     request_view::RequestView,
+    response_meter::CALL_BYTES,
     routing::RecordedCall,
 };
 
@@ -33,6 +35,7 @@ const MAX_REQUEST_BODY_BYTES: usize = 3 * MAX_PAYLOAD_BYTES;
 pub(crate) struct SubmissionParts {
     pub bodies: Arc<BodyReader>,
     pub jobs: Arc<Jobs>,
+    pub memory: Arc<CallMemory>,
     pub acceptance: Arc<AcceptanceDriver>,
     pub outcomes: Arc<OutcomeWaiter>,
     pub state: Arc<LocalState>,
@@ -87,17 +90,29 @@ async fn process_request(
         .read_body(caller, body, MAX_REQUEST_BODY_BYTES)
         .await?;
     let call_size = CallSize::from_body_bytes(bytes.len());
-    let (owner, submitter) = (Some(caller.token.token_hash), caller.clone());
-    let acceptance = parts.acceptance.clone();
-    let (statement, answers) = parts
+    let (token_hash, job_class) = (
+        caller.token.token_hash,
+        JobClass::new(call_size, Priority::Normal),
+    );
+    let mut call = SubmittingCall {
+        caller: caller.clone(),
+        call_size,
+        deadline,
+        backfill_permit: None,
+    };
+    let (acceptance, memory) = (parts.acceptance.clone(), parts.memory.clone());
+    let (statement, answers, _call) = parts
         .jobs
-        .run_computation(owner, call_size, move || {
+        .run_computation(Some(token_hash), job_class, move || {
             let request = NewRequest::parse_single(&bytes, group, idempotency_key)?;
+            if request.priority == Priority::Backfill {
+                let mut permit = memory.create_backfill_permit(token_hash);
+                memory.charge_backfill(&mut permit, bytes.len(), CALL_BYTES + bytes.len())?;
+                call.backfill_permit = Some(Arc::new(permit));
+            }
             let statement = query.retain_statement(&request.statement);
-            Ok::<_, Problem>((
-                statement,
-                acceptance.submit_requests(&submitter, call_size, vec![Ok(request)]),
-            ))
+            let answers = acceptance.submit_requests(&call, vec![Ok(request)]);
+            Ok::<_, Problem>((statement, answers, call))
         })
         .await?;
     let mut answers = answers.await;
@@ -112,7 +127,7 @@ async fn process_request(
     let state = parts.state.clone();
     Ok(parts
         .jobs
-        .run_computation(owner, call_size, move || {
+        .run_computation(Some(token_hash), job_class, move || {
             RequestView::new(&state, *request, statement, query.has_envelope()).into_response()
         })
         .await)

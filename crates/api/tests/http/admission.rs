@@ -1,11 +1,11 @@
 use std::sync::atomic::Ordering;
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use frostproof_api::{AdmissionLimits, HttpOptions};
-use frostproof_store::{ClusterView, Outage, OutageKind};
+use frostproof_store::{ClusterView, Outage, OutageKind, StoreEvent};
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::cluster::*;
@@ -269,4 +269,74 @@ async fn groups_that_cannot_sign_leave_half_of_the_bytes_to_other_groups() {
     };
     while submit_request("group-0").await.status == 202 {}
     submit_request("group-1").await.expect_status(202);
+}
+
+fn create_batch(priority: &str, keys: Range<usize>, payload_bytes: usize) -> Value {
+    let items = keys.map(|key| {
+        merge_fields(
+            create_dsse_body(vec![0; payload_bytes]),
+            json!({"group": "group-0", "idempotency_key": key.to_string(), "priority": priority}),
+        )
+    });
+    json!({"requests": Vec::from_iter(items)})
+}
+
+fn list_statuses(reply: &Reply) -> Vec<u64> {
+    let results = reply.json["results"].as_array().unwrap().iter();
+    Vec::from_iter(results.map(|result| result["status"].as_u64().unwrap()))
+}
+
+#[tokio::test]
+async fn backfill_beyond_its_limit_is_admitted_as_earlier_requests_finish() {
+    let (cluster, leader, _) = start_cluster(AdmissionLimits {
+        max_pending_backfill_requests_per_group: 2,
+        max_pending_requests_per_group: 1,
+        ..Default::default()
+    })
+    .await;
+    let client = &leader.client;
+    let mut events = cluster.reader.subscribe().events;
+    let sign_requests = async {
+        for index in 0..11 {
+            let id = loop {
+                if let StoreEvent::Accepted { request, .. } = events.recv().await.unwrap() {
+                    break request.header.id;
+                }
+            };
+            if index == 0 {
+                let body = create_dsse_body("release");
+                (client.submit_request("group-0", "live", &body, 0).await).expect_status(202);
+            }
+            assert!(cluster.reader.get_total_pending_load().request_count <= 3);
+            cluster.sign_request(&id.to_string());
+        }
+    };
+    let call = client.post("/v1/batches?wait=300", create_batch("backfill", 0..10, 10));
+    let (reply, ()) = tokio::join!(call, sign_requests);
+    assert_eq!(list_statuses(&reply), [200; 10]);
+
+    let reply = client.post("/v1/batches", create_batch("backfill", 9..13, 10));
+    assert_eq!(list_statuses(&reply.await), [200, 202, 202, 429]);
+}
+
+#[tokio::test]
+async fn backfill_leaves_memory_for_live_calls_of_its_token() {
+    let (cluster, leader, _) = start_with_small_body_budget().await;
+    let client = &leader.client;
+    let mut events = cluster.reader.subscribe().events;
+    let waiting_call = client.post(
+        "/v1/batches?wait=300",
+        create_batch("backfill", 0..100, 2000),
+    );
+    let other_calls = async {
+        while !matches!(events.recv().await.unwrap(), StoreEvent::Accepted { .. }) {}
+        let reply = client.post("/v1/batches", create_batch("backfill", 100..200, 2000));
+        reply.await.expect_problem(503, "unavailable");
+        let reply = client.post("/v1/batches", create_batch("normal", 200..400, 2000));
+        assert_eq!(list_statuses(&reply.await), [202; 200]);
+    };
+    tokio::select! {
+        reply = waiting_call => panic!("no request was signed: {}", reply.text),
+        () = other_calls => {}
+    }
 }

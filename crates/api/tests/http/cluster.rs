@@ -16,7 +16,7 @@ use frostproof_evidence::fixture::{Fixture, derive_node_key};
 use frostproof_protocol::{
     Format, GatewayEntry, Manifest, RequesterEntry, Signature, get_public_key,
 };
-use frostproof_replication::{AppliedPosition, GateState, Status};
+use frostproof_replication::{AppliedPosition, GateState, ProposalClass, Status};
 use frostproof_store::{
     Command, MemoryBackend, Outcome, RequestResult, Response, Store, StoreReader,
 };
@@ -122,7 +122,11 @@ impl ModelReplica {
 }
 
 impl CommandLog for ModelReplica {
-    fn propose(&self, commands: Vec<Bytes>) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
+    fn propose(
+        &self,
+        _: ProposalClass,
+        commands: Vec<Bytes>,
+    ) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
         Box::pin(async move {
             self.reach_leader().await?;
             let barrier = self.proposal_barrier.lock().unwrap().take();

@@ -19,6 +19,8 @@ use super::{
     simulation::Simulation,
 };
 
+const ADMISSION_WAIT: Duration = Duration::from_secs(2);
+
 /// The part of one gateway process that serves submissions.
 pub(super) struct ApiProcess {
     boot_count: u32,
@@ -31,7 +33,8 @@ pub(super) enum AcceptanceEvent {
     /// With the time of the proposal.
     Commit(AuthorizedProposal, Duration),
     Respond(AuthorizedProposal, Duration, Result<Vec<Response>, Problem>),
-    LookUp(LookUp<Option<Call>>),
+    LookUp(LookUp),
+    Timeout,
     EndPause(WindowPermit),
 }
 
@@ -56,7 +59,7 @@ impl Simulation {
             return;
         };
         let submission = Submission::new(
-            request,
+            vec![Ok(request)],
             token,
             &manifest,
             &api.reader,
@@ -64,11 +67,8 @@ impl Simulation {
             time.unix_ms,
             &mut self.rng,
         );
-        (api.acceptor).handle_submission(
-            call,
-            call_size,
-            submission.expect("the token covers all groups"),
-        );
+        let admission_deadline = self.now + ADMISSION_WAIT;
+        (api.acceptor).handle_submission(call, call_size, admission_deadline, submission);
         self.flush_acceptor(index);
     }
 
@@ -85,20 +85,20 @@ impl Simulation {
                 if self.rng.random_bool(0.8) {
                     self.apply_log(index);
                 }
-                let duration = self.now - proposed_at;
-                self.get_api(index)
-                    .acceptor
-                    .handle_commit(proposal, result, duration);
+                let now = self.now;
+                (self.get_api(index).acceptor).handle_commit(proposal, result, now - proposed_at);
             }
             AcceptanceEvent::EndPause(permit) => {
                 self.get_api(index).acceptor.release_permit(permit)
             }
             AcceptanceEvent::LookUp(look_up) => {
                 let reader = self.read_replica(index).ok_or_else(create_log_problem);
-                for (call, answer) in look_up.run(reader, &self.get_loaded_manifest(index)) {
-                    self.receive_answer(index, call, answer);
-                }
-                self.get_api(index).acceptor.handle_look_up_end();
+                let result = look_up.run(reader, &self.get_loaded_manifest(index));
+                self.get_api(index).acceptor.handle_look_up(result);
+            }
+            AcceptanceEvent::Timeout => {
+                let now = self.now;
+                self.get_api(index).acceptor.handle_timeout(now);
             }
         }
         self.flush_acceptor(index);
@@ -119,7 +119,8 @@ impl Simulation {
         };
         let mut limits = AdmissionLimits::default();
         if !self.plan.has_resource_limits && self.rng.random_bool(0.2) {
-            limits.max_pending_requests_per_group = self.plan.request_count.div_ceil(3);
+            limits.max_pending_requests_per_group = self.plan.request_count.div_ceil(4);
+            limits.max_pending_backfill_requests_per_group = self.plan.request_count.div_ceil(8);
         }
         let api = ApiProcess {
             boot_count,
@@ -160,7 +161,13 @@ impl Simulation {
     fn flush_acceptor(&mut self, index: NodeIndex) {
         while let Some(output) = self.get_api(index).acceptor.poll_output() {
             match output {
-                Output::Answer(call, answer) => self.receive_answer(index, call, answer),
+                Output::Answers(call, mut answers) => {
+                    self.receive_answer(index, call, answers.remove(0))
+                }
+                Output::SetTimer(duration) => {
+                    let event = NodeEvent::Acceptance(AcceptanceEvent::Timeout);
+                    self.schedule_node_event(duration, index, event);
+                }
                 Output::Propose(proposal) => {
                     let ApiProcess {
                         authorizer, reader, ..
