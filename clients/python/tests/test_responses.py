@@ -452,3 +452,18 @@ def test_timeout_blames_no_gateway_for_a_request_that_was_not_sent(start_server,
     with Client(url, pinned_keys={"group-0": bytes(32)}, response_timeout_seconds=60) as client:
         _, error = client.sign_batch([REQUEST] * 2, timeout_seconds=1)
     assert error.cause == "the timeout expired before the call was sent"
+
+
+def test_iterator_passes_a_group_that_cannot_sign_only_if_later_requests_wait(
+    start_server, monkeypatch
+):
+    monkeypatch.setattr("frostproof._pipeline.BACKFILL_POLL_SECONDS", 0)
+    monkeypatch.setattr("frostproof._pipeline._MAX_BLOCK_REQUEST_COUNT", 1)
+    monkeypatch.setattr("frostproof._pipeline.MAX_RUNNING_BLOCK_COUNT", 1)
+    monkeypatch.setattr("frostproof.Client.get_group", lambda *_: SimpleNamespace(can_sign=False))
+    server = start_server(*[(200, {}, {"results": [create_problem(429)]})] * 1000)
+    url = f"http://127.0.0.1:{server.server_port}"
+    with Client(url, pinned_keys={"group-0": bytes(32)}) as client:
+        [(_, first), (_, last)] = client.sign_in_order([REQUEST] * 2, timeout_seconds=3)
+    assert "cannot sign" in str(first)
+    assert "status 429" in str(last)

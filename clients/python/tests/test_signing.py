@@ -1,6 +1,7 @@
 """Signing and look-ups on a cluster without faults."""
 
 import hashlib
+import itertools
 import json
 import subprocess
 from dataclasses import replace
@@ -171,3 +172,32 @@ def test_token_is_scoped_and_revocable(cluster):
     admin_client.revoke_token(issued.id)
     with pytest.raises(RejectedError, match="unauthenticated"):
         client.sign_request(SignRequest("group-0", STATEMENT))
+
+
+def create_digest_request(index, group="group-0"):
+    statement = DsseStatement.from_sha256(f"package-{index}", index.to_bytes(32, "big"))
+    return SignRequest(group, statement, priority="backfill")
+
+
+def test_iterator_signs_an_endless_sequence_in_order(cluster, monkeypatch):
+    monkeypatch.setattr("frostproof._pipeline._MAX_BLOCK_REQUEST_COUNT", 3)
+    indexes = itertools.count()
+    with cluster.create_client() as client:
+        results = client.sign_in_order(map(create_digest_request, indexes))
+        for index, (request, signed) in zip(range(100), results, strict=False):
+            assert signed.statement == request.statement == create_digest_request(index).statement
+        results.close()
+    assert next(indexes) <= 102 + 65 * 3
+
+
+def test_iterator_yields_the_earlier_results_before_an_error_of_its_input(cluster):
+    def read_requests():
+        yield create_digest_request(1)
+        raise OSError("unreadable")
+
+    with cluster.create_client() as client:
+        assert list(client.sign_in_order([])) == []
+        results = client.sign_in_order(read_requests())
+        assert isinstance(next(results)[1], SignedRequest)
+        with pytest.raises(OSError, match="unreadable"):
+            next(results)

@@ -7,7 +7,7 @@ use std::{
 };
 
 use frostproof_formats::validate_statement;
-use frostproof_protocol::{MAX_PAYLOAD_BYTES, PublicKey, RequestId};
+use frostproof_protocol::{MAX_PAYLOAD_BYTES, Priority, PublicKey, RequestId};
 use futures::{
     FutureExt, Stream, StreamExt,
     stream::{self, FuturesUnordered},
@@ -21,11 +21,12 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     Client, Error, Problem, RequestStatus, SignRequest, SignedRequest,
     http::{
-        AUTHORIZATION_REQUIRED, Call, DEFAULT_RETRY_AFTER, Gateways, LONG_POLL_SECONDS,
-        MIN_POLL_INTERVAL, compute_deadline, is_result_status, is_retryable_status,
+        AUTHORIZATION_REQUIRED, BACKFILL_POLL_SECONDS, Call, DEFAULT_RETRY_AFTER, Gateways,
+        LONG_POLL_SECONDS, MIN_POLL_INTERVAL, compute_deadline, is_result_status,
+        is_retryable_status,
     },
     key_lookups::KeyLookups,
-    signing::verify_result,
+    signing::{UnverifiedResult, verify_result, verify_results},
 };
 
 /// Small chunks return results steadily, and concurrent ones keep the cluster busy meanwhile.
@@ -39,7 +40,7 @@ const MAX_CONCURRENT_UPLOAD_BYTES: usize = MAX_PAYLOAD_BYTES;
 const MAX_RESUBMITTED_STATEMENT_BYTES: usize = 2 << 10;
 const MAX_CONCURRENT_POLLS_PER_CHUNK: usize = 8;
 /// The caller waits for the verification of the last chunks. Fewer signatures are not worth a thread.
-const MIN_ITEMS_PER_THREAD: usize = 32;
+const ITEMS_PER_THREAD: usize = 64;
 
 /// A request without a result.
 struct Item<'a> {
@@ -240,9 +241,9 @@ impl Client {
                 return outcome;
             }
         };
-        let results: Vec<_> = (items.par_iter_mut().zip(bodies))
-            .with_min_len(MIN_ITEMS_PER_THREAD)
-            .map(|(item, body)| item.handle_response(&self.gateways, gateway_index, body))
+        let results: Vec<_> = (items.par_chunks_mut(ITEMS_PER_THREAD))
+            .zip(bodies.par_chunks(ITEMS_PER_THREAD))
+            .flat_map_iter(|(items, bodies)| self.handle_responses(items, bodies, gateway_index))
             .collect();
         for (item, result) in items.into_iter().zip(results) {
             match result {
@@ -260,6 +261,31 @@ impl Client {
         outcome
     }
 
+    /// Returns `None` for each item that must be submitted again.
+    fn handle_responses(
+        &self,
+        items: &mut [Item],
+        bodies: &[Value],
+        gateway_index: usize,
+    ) -> Vec<Option<ItemResult>> {
+        let mut results = vec![None; items.len()];
+        let (mut indexes, mut unverified) = (Vec::new(), Vec::new());
+        for (index, (item, body)) in items.iter_mut().zip(bodies).enumerate() {
+            match item.handle_response(&self.gateways, gateway_index, body) {
+                Ok(Some(result)) => {
+                    indexes.push(index);
+                    unverified.push(result);
+                }
+                Ok(None) => {}
+                Err(error) => results[index] = Some(Err(error)),
+            }
+        }
+        for (index, result) in indexes.into_iter().zip(verify_results(unverified)) {
+            results[index] = result;
+        }
+        results
+    }
+
     /// Returns one body for each item, the gateway's index, and the delay before a retry.
     async fn post_chunk(
         &self,
@@ -267,7 +293,13 @@ impl Client {
         deadline: Instant,
     ) -> Result<(Vec<Value>, usize, Duration), Error> {
         let requests = items.iter().map(|item| item.request).collect();
+        let is_backfill = (items.iter()).all(|item| item.request.priority == Priority::Backfill);
+        let wait_seconds = match is_backfill {
+            true => BACKFILL_POLL_SECONDS,
+            false => LONG_POLL_SECONDS,
+        };
         let call = Call::new(Method::POST, &["batches"])
+            .add_query("envelope", Some(false))
             .set_body(&BatchBody { requests })
             .mark_submission()
             .avoid_gateways(
@@ -284,7 +316,7 @@ impl Client {
                     .flat_map(|item| &item.last_problem)
                     .any(|problem| problem.status != 429),
             )
-            .set_wait_until(deadline);
+            .set_wait_up_to(wait_seconds, deadline);
         let response = self.gateways.execute(&call, deadline).await?;
         let BatchResponse { results } = response.parse_body()?;
         if results.len() != items.len() {
@@ -342,19 +374,15 @@ impl<'a> Item<'a> {
             && self.request.statement.get_size_bytes() > MAX_RESUBMITTED_STATEMENT_BYTES
     }
 
-    /// Returns `None` if the request must be submitted again.
+    /// Returns `None` if the request was not acknowledged and must be submitted again.
     fn handle_response(
         &mut self,
         gateways: &Gateways,
         gateway_index: usize,
-        body: Value,
-    ) -> Option<ItemResult> {
-        let reject_body =
-            |error: serde_json::Error| Some(Err(Error::InvalidResponse(error.to_string())));
-        let problem = match Problem::deserialize(&body) {
-            Ok(problem) => problem,
-            Err(error) => return reject_body(error),
-        };
+        body: &Value,
+    ) -> Result<Option<UnverifiedResult<'a>>, Error> {
+        let reject_body = |error: serde_json::Error| Error::InvalidResponse(error.to_string());
+        let problem = Problem::deserialize(body).map_err(reject_body)?;
         self.may_be_stored |= problem.status >= 500;
         let is_retried = if problem.code == AUTHORIZATION_REQUIRED {
             self.unlisted_gateways.insert(gateway_index);
@@ -364,21 +392,20 @@ impl<'a> Item<'a> {
         };
         if is_retried {
             self.last_problem = Some(problem);
-            return None;
+            return Ok(None);
         }
         if !is_result_status(problem.status) {
-            return Some(Err(self.convert_call_error(Error::Rejected(problem))));
+            return Err(self.convert_call_error(Error::Rejected(problem)));
         }
-        let status = match RequestStatus::deserialize(body) {
-            Ok(status) => match status.require_request(self.request) {
-                Ok(status) => status,
-                Err(error) => return Some(Err(error)),
-            },
-            Err(error) => return reject_body(error),
-        };
+        let status = RequestStatus::deserialize(body).map_err(reject_body)?;
+        let status = status.require_request(self.request)?;
         self.last_problem = None;
-        let earlier_id = self.acknowledged_id.replace(status.id);
-        verify_result(self.request, self.group_key, status, earlier_id)
+        Ok(Some(UnverifiedResult {
+            request: self.request,
+            group_key: self.group_key,
+            acknowledged_id: self.acknowledged_id.replace(status.id),
+            status,
+        }))
     }
 
     fn create_timeout(&self) -> Error {

@@ -21,6 +21,8 @@ use crate::{
 
 /// Short, because probes do not detect the loss of a single connection.
 pub(crate) const LONG_POLL_SECONDS: u64 = 2;
+/// A backfill waits longer, and each poll uploads its requests again.
+pub(crate) const BACKFILL_POLL_SECONDS: u64 = 10;
 /// The least time between two polls of one request, should a gateway answer early.
 pub(crate) const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const DEFAULT_RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -187,8 +189,12 @@ impl Call {
 
     /// Sets the longest long poll that ends before `deadline`.
     pub fn set_wait_until(self, deadline: Instant) -> Self {
+        self.set_wait_up_to(LONG_POLL_SECONDS, deadline)
+    }
+
+    pub fn set_wait_up_to(self, max_seconds: u64, deadline: Instant) -> Self {
         let remaining = deadline.saturating_duration_since(Instant::now());
-        self.set_wait(remaining.as_secs().min(LONG_POLL_SECONDS))
+        self.set_wait(remaining.as_secs().min(max_seconds))
     }
 }
 
@@ -374,9 +380,12 @@ impl Gateways {
         }
         let connections = &self.connections[gateway_index];
         let http = connections.select_client(call.body.len());
-        let request = (http.request(call.method.clone(), url))
+        let mut request = (http.request(call.method.clone(), url))
             .headers(call.headers.clone())
             .body(call.body.clone());
+        if call.is_submission {
+            request = self.failover.attach_round_trips(request);
+        }
         let upload_timeout =
             (UPLOAD_TIMEOUT_PER_BYTE.mul_f64(call.body.len() as f64)).min(MAX_UPLOAD_TIMEOUT);
         let response = apply_timeout(

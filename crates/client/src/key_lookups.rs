@@ -1,14 +1,15 @@
 //! The look-ups of a batch's group keys. One that keeps failing delays only its own group.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, time::Duration};
 
 use frostproof_protocol::{Name, PublicKey};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{Client, Error, SignRequest, http::compute_deadline};
 
-const MAX_CONCURRENT_LOOKUPS: usize = 32;
+/// For all batches of a client.
+pub(crate) const MAX_CONCURRENT_LOOKUPS: usize = 64;
 const MIN_TURN_DURATION: Duration = Duration::from_secs(1);
 
 type KeyResult = Result<PublicKey, Error>;
@@ -16,7 +17,6 @@ type KeyResult = Result<PublicKey, Error>;
 pub(crate) struct KeyLookups<'a> {
     client: &'a Client,
     deadline: Instant,
-    permits: Arc<Semaphore>,
     lookups: FuturesUnordered<BoxFuture<'a, (&'a Name, KeyResult)>>,
     /// The requests that wait for each of `lookups`, with their indexes.
     waiting_requests: HashMap<&'a Name, Vec<(usize, &'a SignRequest)>>,
@@ -28,7 +28,6 @@ impl<'a> KeyLookups<'a> {
         Self {
             client,
             deadline,
-            permits: Arc::new(Semaphore::new(MAX_CONCURRENT_LOOKUPS)),
             lookups: FuturesUnordered::new(),
             waiting_requests: HashMap::new(),
             results: Vec::new(),
@@ -42,7 +41,7 @@ impl<'a> KeyLookups<'a> {
         }
         let requests = self.waiting_requests.entry(group).or_default();
         if requests.is_empty() {
-            let lookup = fetch_key(self.client, group, self.permits.clone(), self.deadline);
+            let lookup = fetch_key(self.client, group, self.deadline);
             (self.lookups).push(lookup.map(move |result| (group, result)).boxed());
         }
         requests.push((index, request));
@@ -64,14 +63,10 @@ impl<'a> KeyLookups<'a> {
 }
 
 /// Gives its permit to the next group after each look-up timeout.
-async fn fetch_key(
-    client: &Client,
-    group: &Name,
-    permits: Arc<Semaphore>,
-    deadline: Instant,
-) -> KeyResult {
+async fn fetch_key(client: &Client, group: &Name, deadline: Instant) -> KeyResult {
     loop {
-        let _permit = permits.acquire().await;
+        // Other batches may hold the permits beyond `deadline`.
+        let _permit = timeout_at(deadline, client.key_lookup_permits.acquire()).await;
         let turn_deadline = compute_deadline(client.lookup_timeout.max(MIN_TURN_DURATION));
         match (client.fetch_group_key(group, turn_deadline.min(deadline))).await {
             Err(Error::Timeout { .. }) if turn_deadline < deadline => {}

@@ -29,6 +29,7 @@ mod key_lookups;
 mod lookups;
 mod manifest;
 mod options;
+mod pipeline;
 mod request;
 mod responses;
 mod retention;
@@ -49,6 +50,7 @@ pub use request::SignRequest;
 pub use responses::*;
 pub use retention::Retention;
 pub use signing::SignedRequest;
+use tokio::sync::Semaphore;
 
 /// Shares its connections between concurrent calls. Wrap it in an `Arc` to use it from several tasks.
 pub struct Client {
@@ -56,6 +58,7 @@ pub struct Client {
     lookup_timeout: Duration,
     /// The pinned keys, and the first key that a gateway reported for each other group.
     group_keys: Mutex<HashMap<Name, PublicKey>>,
+    key_lookup_permits: Semaphore,
 }
 
 impl Client {
@@ -64,6 +67,7 @@ impl Client {
             gateways: http::Gateways::new(&options)?,
             lookup_timeout: options.lookup_timeout,
             group_keys: Mutex::new(options.pinned_keys),
+            key_lookup_permits: Semaphore::new(key_lookups::MAX_CONCURRENT_LOOKUPS),
         })
     }
 }

@@ -1,9 +1,10 @@
 //! Signing one statement.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use frostproof_formats::{build_message, validate_statement};
-use frostproof_protocol::{PublicKey, RequestId, Signature, verify_signature};
+use frostproof_frost::{SignatureVerifier, SignedMessage, verify_signatures};
+use frostproof_protocol::{PublicKey, RequestId, Signature};
 use reqwest::Method;
 use tokio::{
     sync::Semaphore,
@@ -147,35 +148,89 @@ fn create_submission(request: &SignRequest) -> Result<Call, Error> {
         .add_header("idempotency-key", &request.idempotency_key)
 }
 
-/// Returns `None` while the request is pending. `acknowledged_id` is from an earlier response.
+/// A gateway's account of a request.
+pub(crate) struct UnverifiedResult<'a> {
+    pub request: &'a SignRequest,
+    pub group_key: PublicKey,
+    pub status: RequestStatus,
+    /// From an earlier response.
+    pub acknowledged_id: Option<RequestId>,
+}
+
+/// Returns `None` while the request is pending.
 pub(crate) fn verify_result(
     request: &SignRequest,
     group_key: PublicKey,
     status: RequestStatus,
     acknowledged_id: Option<RequestId>,
 ) -> Option<Result<SignedRequest, Error>> {
-    let id = status.id;
-    let is_replayed = status.is_replayed() && acknowledged_id.is_none();
-    match status.state {
-        RequestState::Pending => None,
-        RequestState::Refused { code, detail } => Some(Err(Error::Refused {
-            id,
-            code,
-            detail,
-            is_replayed,
-        })),
-        RequestState::Signed {
-            signature,
-            attempt_count,
-        } => Some(
-            verify_signature(&group_key, &build_message(&request.statement), &signature)
-                .map(|()| SignedRequest {
-                    id,
-                    group_key,
-                    signature,
-                    attempt_count,
-                })
-                .map_err(|_| Error::InvalidSignature { id, group_key }),
-        ),
+    let result = UnverifiedResult {
+        request,
+        group_key,
+        status,
+        acknowledged_id,
+    };
+    verify_results(vec![result]).pop().flatten()
+}
+
+/// As [`verify_result`] for each of `results`, but faster.
+pub(crate) fn verify_results(
+    results: Vec<UnverifiedResult>,
+) -> Vec<Option<Result<SignedRequest, Error>>> {
+    let (mut verifiers, mut signatures) = (BTreeMap::new(), Vec::new());
+    for (index, result) in results.iter().enumerate() {
+        let key = result.group_key;
+        if let RequestState::Signed { signature, .. } = result.status.state
+            && (verifiers
+                .entry(key)
+                .or_insert_with(|| SignatureVerifier::new(&key.0)))
+            .is_ok()
+        {
+            signatures.push((index, build_message(&result.request.statement), signature));
+        }
+    }
+    let messages =
+        Vec::from_iter(
+            signatures
+                .iter()
+                .map(|(index, message, signature)| SignedMessage {
+                    verifier: (verifiers[&results[*index].group_key].as_ref())
+                        .expect("the key is valid"),
+                    message,
+                    signature: &signature.0,
+                }),
+        );
+    let mut is_valid = vec![false; results.len()];
+    for ((index, ..), verdict) in signatures.iter().zip(verify_signatures(&messages)) {
+        is_valid[*index] = verdict;
+    }
+    (results.into_iter().zip(is_valid))
+        .map(|(result, is_valid)| result.convert_state(is_valid))
+        .collect()
+}
+
+impl UnverifiedResult<'_> {
+    fn convert_state(self, is_valid: bool) -> Option<Result<SignedRequest, Error>> {
+        let (id, group_key) = (self.status.id, self.group_key);
+        let is_replayed = self.status.is_replayed() && self.acknowledged_id.is_none();
+        Some(match self.status.state {
+            RequestState::Pending => return None,
+            RequestState::Refused { code, detail } => Err(Error::Refused {
+                id,
+                code,
+                detail,
+                is_replayed,
+            }),
+            RequestState::Signed {
+                signature,
+                attempt_count,
+            } if is_valid => Ok(SignedRequest {
+                id,
+                group_key,
+                signature,
+                attempt_count,
+            }),
+            RequestState::Signed { .. } => Err(Error::InvalidSignature { id, group_key }),
+        })
     }
 }

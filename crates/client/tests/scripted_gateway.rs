@@ -743,3 +743,47 @@ async fn stalled_group_yields_to_the_later_groups_of_a_batch() {
         .unwrap();
     assert_eq!(items[1]["idempotency_key"], requests[2000].idempotency_key);
 }
+
+#[tokio::test]
+async fn endless_sequence_is_read_within_a_window_and_passes_a_group_that_cannot_sign() {
+    let (url, _) = start_gateway(|call, _| {
+        if call.uri.path() == "/v1/groups/stalled" {
+            let key = get_public_key(&SigningKey::from_bytes(&[1; 32]));
+            return create_response(json!({"status": 200, "id": "stalled", "threshold": 1,
+                "public_key": key, "key_id": "", "descriptor_hash": Hash([0; 32]), "formats": [],
+                "members": [], "spare_member_count": -1, "can_sign": false}));
+        }
+        let create_result = |item: &Value| match item["group"].as_str() {
+            Some("stalled") => create_problem_body(429),
+            _ => create_signed_body(b"a"),
+        };
+        let items = call.body["requests"].as_array().unwrap();
+        let results = Vec::from_iter(items.iter().map(create_result));
+        create_response(json!({"status": 200, "results": results}))
+    })
+    .await;
+    let mut options = create_options(&[&url]);
+    let group_key = options.pinned_keys["group-0"];
+    (options.pinned_keys).insert("stalled".parse().unwrap(), group_key);
+    let read_count = AtomicUsize::new(0);
+    let requests = stream::repeat_with(|| {
+        let mut request = create_request("a");
+        match read_count.fetch_add(1, SeqCst) {
+            0 | 3 => {}
+            1 => return Err("invalid"),
+            _ => request.group = "stalled".parse().unwrap(),
+        }
+        Ok(request)
+    });
+    let client = Arc::new(Client::new(options).unwrap());
+    let results: Vec<_> = (client.sign_in_order(requests, TIMEOUT).take(4).collect()).await;
+    assert!(
+        matches!(
+            &results[..],
+            [Ok((_, Ok(_))), Err("invalid"), Ok((_, Err(Error::Timeout { cause, .. }))), Ok((_, Ok(_)))]
+                if cause.contains("cannot sign")
+        ),
+        "{results:?}"
+    );
+    assert!(read_count.into_inner() <= 129_000);
+}

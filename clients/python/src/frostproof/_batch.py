@@ -2,7 +2,7 @@
 
 import time
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import chain
 
@@ -31,6 +31,9 @@ _MIN_POLL_INTERVAL_SECONDS = 0.1
 _AUTHORIZATION_REQUIRED = "authorization_required"
 # A request returns to a gateway that has rejected it while the others are down.
 _REPEATED_REJECTION_DELAY_SECONDS = 1
+
+StopCheck = Callable[[Iterable[str]], str | None]
+"""Gets the groups that have unfinished requests, and returns why to stop waiting for them."""
 
 
 @dataclass
@@ -68,6 +71,7 @@ def submit_requests(
     *,
     wait_for_result: bool,
     key_lookups: KeyLookups | None = None,
+    find_stop_cause: StopCheck | None = None,
 ) -> list[RequestStatus | FrostproofError]:
     """Return one result for each of `requests`. None is pending if `wait_for_result` is set.
 
@@ -87,6 +91,12 @@ def submit_requests(
     next_call_at = 0.0
     while chunks or unfinished or keyless_items:
         sleep_until(min(next_call_at, deadline))
+        if find_stop_cause and not chunks:
+            items = [*unfinished, *chain(*keyless_items.values())]
+            if cause := find_stop_cause(item.request.group for item in items):
+                for item in items:
+                    results[item.index] = ClientTimeoutError(cause, item.acknowledged_id)
+                break
         if key_lookups and keyless_items and not chunks:
             for group, key_error in key_lookups.take_results(is_blocking=not unfinished).items():
                 if key_error is None:
@@ -234,7 +244,9 @@ def _submit_chunk(
     call = Call(
         "POST",
         ["batches"],
+        query={"envelope": "false"},
         body=body,
+        is_backfill=all(item.request.priority == "backfill" for item in chunk),
         is_long_poll=is_long_poll,
         is_idempotent=True,
         is_repeated_poll=all(item.acknowledged_id for item in chunk),

@@ -1,11 +1,11 @@
 """The calls of docs/api.md."""
 
 import time
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
 from os import PathLike
 from typing import Literal
 
-from ._batch import submit_requests
+from ._batch import StopCheck, submit_requests
 from ._errors import (
     FrostproofError,
     InvalidResponseError,
@@ -16,6 +16,7 @@ from ._errors import (
 from ._gateways import Call, Gateways, compute_deadline
 from ._key_lookups import KeyLookups
 from ._keys import parse_public_key
+from ._pipeline import MAX_RUNNING_BLOCK_COUNT, Pipeline, RequestResult
 from ._requests import SignedRequest, SignRequest
 from ._responses import (
     Attempt,
@@ -33,6 +34,7 @@ from ._responses import (
 
 DEFAULT_SIGN_TIMEOUT_SECONDS = 600.0
 _PAGE_ITEM_COUNT = 1000
+_KEY_LOOKUP_THREAD_COUNT = 32
 # Exceeds the time for which a gateway that is cut off can still accept a revoked token.
 _REVOCATION_DELAY_SECONDS = 2
 
@@ -91,13 +93,53 @@ class Client:
         self, requests: Iterable[SignRequest], timeout_seconds: float = DEFAULT_SIGN_TIMEOUT_SECONDS
     ) -> list[SignedRequest | FrostproofError]:
         """Return a verified signature or an error for each of `requests`, in the same order."""
-        deadline = compute_deadline(timeout_seconds)
         requests = list(requests)
-        key_lookups = self._start_key_lookups({request.group for request in requests}, deadline)
-        statuses = submit_requests(
-            self._gateways, requests, deadline, wait_for_result=True, key_lookups=key_lookups
-        )
+        statuses = self._submit_requests(requests, timeout_seconds, _KEY_LOOKUP_THREAD_COUNT)
         return list(map(self._verify_result, requests, statuses))
+
+    def sign_in_order(
+        self, requests: Iterable[SignRequest], timeout_seconds: float = DEFAULT_SIGN_TIMEOUT_SECONDS
+    ) -> Generator[tuple[SignRequest, SignedRequest | FrostproofError], None, None]:
+        """Yield each of `requests` with its verified signature or its error, in the same order.
+
+        It reads ahead by a bounded amount, so `requests` may be endless. `timeout_seconds` applies
+        to each request from its submission. The requests of a group that cannot sign end earlier,
+        with `ClientTimeoutError`, if they keep later ones from being read.
+        """
+        thread_count = 2 * _KEY_LOOKUP_THREAD_COUNT // MAX_RUNNING_BLOCK_COUNT
+
+        def submit_block(block: list[SignRequest], stop_check: StopCheck) -> list[RequestResult]:
+            return self._submit_requests(block, timeout_seconds, thread_count, stop_check)
+
+        # Threads that verify concurrently spend more time on the interpreter's lock than they save.
+        pipeline = Pipeline(submit_block, self._can_group_sign)
+        for request, status in pipeline.iterate_results(requests):
+            yield request, self._verify_result(request, status)
+
+    def _submit_requests(
+        self,
+        requests: list[SignRequest],
+        timeout_seconds: float,
+        lookup_thread_count: int,
+        find_stop_cause: StopCheck | None = None,
+    ) -> list[RequestResult]:
+        deadline = compute_deadline(timeout_seconds)
+        groups = {request.group for request in requests}
+        return submit_requests(
+            self._gateways,
+            requests,
+            deadline,
+            wait_for_result=True,
+            key_lookups=self._start_key_lookups(groups, deadline, lookup_thread_count),
+            find_stop_cause=find_stop_cause,
+        )
+
+    def _can_group_sign(self, group: str) -> bool:
+        """A group whose state is unknown counts as able to sign."""
+        try:
+            return self.get_group(group).can_sign is not False
+        except FrostproofError:
+            return True
 
     def submit_request(
         self, request: SignRequest, timeout_seconds: float = DEFAULT_SIGN_TIMEOUT_SECONDS
@@ -109,12 +151,19 @@ class Client:
             raise result
         return result.id
 
-    def _start_key_lookups(self, groups: set[str], deadline: float) -> KeyLookups:
+    def _start_key_lookups(
+        self, groups: set[str], deadline: float, thread_count: int
+    ) -> KeyLookups:
         groups = {group for group in groups if group not in self._group_keys}
         if groups and self._has_pinned_keys:
             raise ValueError(f"pinned_keys has no key for group {min(groups)!r}")
         return KeyLookups(
-            self._gateways, self._group_keys, groups, deadline, self._lookup_timeout_seconds
+            self._gateways,
+            self._group_keys,
+            groups,
+            deadline,
+            self._lookup_timeout_seconds,
+            thread_count,
         )
 
     def _verify_result(

@@ -33,6 +33,8 @@ from ._threads import start_thread
 
 # Short, because probes do not detect the loss of a single connection.
 _LONG_POLL_SECONDS = 2
+# A backfill waits longer, and each poll uploads its requests again.
+BACKFILL_POLL_SECONDS = 10
 _MAX_TIMEOUT_SECONDS = 365 * 24 * 3600
 _MAX_RESPONSE_BYTES = 128 * 2**20
 # Socket buffers and proxies hide an upload's progress from the client, so the gateway decides that
@@ -50,6 +52,7 @@ class Call:
     query: Mapping[str, str | int | None] = field(default_factory=dict)
     body: object = None
     is_long_poll: bool = False
+    is_backfill: bool = False
     is_idempotent: bool = False
     is_repeated_poll: bool = False
     is_retry: bool = False
@@ -244,7 +247,11 @@ class Gateways:
             return ProbeOutcome(False, is_timeout=isinstance(error, httpx.TimeoutException))
         round_trip_ms = _parse_number(response.headers, "Frostproof-Leader-Round-Trip-Ms")
         # A proxy that does not forward this path answers 4xx, which shows only that it is alive.
-        return ProbeOutcome(not response.is_server_error, False, round_trip_ms / 1000)
+        return ProbeOutcome(
+            is_ready=not response.is_server_error,
+            leader_round_trip_seconds=round_trip_ms / 1000,
+            gateway_id=response.headers.get("Frostproof-Gateway-Id", ""),
+        )
 
     def _send_call(
         self, call: Call, body: bytes, deadline: float, index: int, response_timeout_seconds: float
@@ -253,7 +260,8 @@ class Gateways:
         query = {name: value for name, value in call.query.items() if value is not None}
         wait_seconds = 0
         if call.is_long_poll:
-            query["wait"] = wait_seconds = min(math.floor(remaining_seconds), _LONG_POLL_SECONDS)
+            max_seconds = BACKFILL_POLL_SECONDS if call.is_backfill else _LONG_POLL_SECONDS
+            query["wait"] = wait_seconds = min(math.floor(remaining_seconds), max_seconds)
         upload_seconds = min(len(body) / _MIN_UPLOAD_BYTES_PER_SECOND, _MAX_UPLOAD_SECONDS)
         timeout = httpx.Timeout(
             min(upload_seconds + wait_seconds + response_timeout_seconds, remaining_seconds),
@@ -261,6 +269,8 @@ class Gateways:
         )
         url = "/".join([self._urls[index], "v1", *map(_encode_path_segment, call.path)])
         headers = {"Content-Type": "application/json"} if body else {}
+        if call.is_submission and (round_trips := self.health.format_round_trips()):
+            headers["Frostproof-Round-Trips-Ms"] = round_trips
         content = bytearray()
         with self._get_state().pool.open_response(
             index, call.method, url, params=query, content=body, headers=headers, timeout=timeout

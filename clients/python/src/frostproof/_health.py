@@ -1,6 +1,7 @@
 """What a client knows about its gateways, from its calls and from probes."""
 
 import math
+import re
 import threading
 import time
 from collections import deque
@@ -26,6 +27,7 @@ class ProbeOutcome:
     is_ready: bool
     is_timeout: bool = False
     leader_round_trip_seconds: float = 0
+    gateway_id: str = ""
 
 
 @dataclass
@@ -89,6 +91,17 @@ class Health:
         with self._lock:
             return self._gateways[index].silent_since + self._get_probe_timeout(index)
 
+    def format_round_trips(self) -> str:
+        """Return `ID=MILLISECONDS` for the gateways that are up, which places their leader."""
+        with self._lock:
+            return ",".join(
+                f"{gateway.last_probe.gateway_id}={int(gateway.get_round_trip() * 1000)}"
+                for index, gateway in enumerate(self._gateways)
+                if re.fullmatch("[0-9]{1,20}", gateway.last_probe.gateway_id)
+                and gateway.last_probe.is_ready
+                and not self._is_down(index)
+            )
+
     def is_heard_since(self, index: int, monotonic_time: float) -> bool:
         return self._gateways[index].heard_at > monotonic_time
 
@@ -122,7 +135,6 @@ class Health:
                 math.isinf(gateway.heard_at),
                 gateway.penalized_until > time.monotonic(),
                 slow_call_round_trip < gateway.get_call_round_trip() < math.inf,
-                # The leader's placement follows the gateways at which calls arrive.
                 slow_round_trip < gateway.get_round_trip() < math.inf,
             )
 

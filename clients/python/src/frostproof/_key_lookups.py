@@ -9,7 +9,6 @@ from ._gateways import Call, Gateways
 from ._responses import Group, parse_body
 from ._threads import start_thread
 
-_MAX_THREAD_COUNT = 32
 _MIN_TURN_SECONDS = 1
 
 
@@ -23,6 +22,7 @@ class KeyLookups:
         groups: Collection[str],
         deadline: float,
         lookup_timeout_seconds: float,
+        thread_count: int,
     ) -> None:
         self.groups = groups
         self._gateways, self._keys, self._deadline = gateways, keys, deadline
@@ -31,7 +31,7 @@ class KeyLookups:
         self._results: queue.SimpleQueue[tuple[str, Exception | None]] = queue.SimpleQueue()
         for group in sorted(groups):
             self._waiting_groups.put(group)
-        for _ in range(min(len(groups), _MAX_THREAD_COUNT)):
+        for _ in range(min(len(groups), thread_count)):
             start_thread(self._run_lookups)
 
     def take_results(self, *, is_blocking: bool) -> dict[str, FrostproofError | None]:

@@ -53,7 +53,14 @@ class DsseStatement(Statement):
     @classmethod
     def from_file(cls, path: str | PathLike[str]) -> "DsseStatement":
         """Build the in-toto statement of the file's base name and SHA-256 digest."""
-        subject = {"name": Path(path).name, "digest": {"sha256": _hash_file(path, "sha256").hex()}}
+        return cls.from_sha256(Path(path).name, _hash_file(path, "sha256"))
+
+    @classmethod
+    def from_sha256(cls, name: str, digest: bytes) -> "DsseStatement":
+        """Build the in-toto statement of `name` and the 32 bytes of its `digest`."""
+        if len(digest) != 32:
+            raise ValueError(f"digest has {len(digest)} bytes, expected 32")
+        subject = {"name": name, "digest": {"sha256": digest.hex()}}
         document = {
             "_type": "https://in-toto.io/Statement/v1",
             "subject": [subject],

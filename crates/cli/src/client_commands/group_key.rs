@@ -1,10 +1,10 @@
 //! The options that pin a group key.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{collections::HashMap, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use frostproof_formats::parse_public_key;
-use frostproof_protocol::{Group, Name, PublicKey};
+use frostproof_protocol::{Group, Manifest, Name, PublicKey};
 use frostproof_provision::{
     files::{Access, read_file},
     read_manifest, validate_group,
@@ -19,7 +19,7 @@ pub struct KeyPin {
     #[arg(long, value_name = "FILE", conflicts_with = "manifest")]
     public_key: Option<PathBuf>,
     /// Verify under the group's key in this manifest, not the one that a gateway reports
-    #[arg(long, value_name = "FILE", requires = "group")]
+    #[arg(long, value_name = "FILE")]
     manifest: Option<PathBuf>,
 }
 
@@ -31,6 +31,22 @@ pub struct Pinned {
 }
 
 impl KeyPin {
+    /// Adds each pinned key to `keys`, and returns the manifest. Its groups are not validated yet.
+    pub fn load_all_keys(
+        &self,
+        group_id: Option<&Name>,
+        keys: &mut HashMap<Name, PublicKey>,
+    ) -> Result<Option<Manifest>> {
+        let Some(path) = &self.manifest else {
+            keys.extend(group_id.cloned().zip(self.load_key(group_id)?.key));
+            return Ok(None);
+        };
+        let manifest = read_manifest(path)?;
+        let groups = manifest.get_groups().iter();
+        keys.extend(groups.map(|(id, group)| (id.clone(), group.descriptor.group_key)));
+        Ok(Some(manifest))
+    }
+
     pub fn load_key(&self, group_id: Option<&Name>) -> Result<Pinned> {
         if let Some(path) = &self.public_key {
             let bytes = read_file(path, Access::Public, MAX_KEY_FILE_BYTES)?;

@@ -12,11 +12,13 @@ mod key_chain;
 pub(crate) mod output;
 mod public_key;
 mod reattachment;
+mod request_options;
 mod requests;
 mod retention;
 pub(crate) mod runtime;
 mod sign;
 mod sign_jobs;
+mod sign_list;
 mod sign_report;
 mod signature_path;
 mod status;
@@ -27,6 +29,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Subcommand;
+use tokio::runtime::Builder;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -58,7 +61,11 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
-        runtime::run_future(async {
+        let builder = match &self {
+            Self::Sign(arguments) if arguments.has_list() => Builder::new_multi_thread(),
+            _ => Builder::new_current_thread(),
+        };
+        runtime::run_future_with(builder, async {
             match self {
                 Self::Sign(arguments) => return arguments.run().await,
                 Self::Verify(arguments) => return arguments.run().await,

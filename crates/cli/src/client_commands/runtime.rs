@@ -2,12 +2,16 @@
 
 use std::io;
 
+use tokio::runtime::Builder;
+
 /// Runs `future` to its end. Name resolution uses the blocking threads and cannot be cancelled, so
 /// their number keeps its large default, and the command does not wait for them.
 pub fn run_future<T>(future: impl Future<Output = T>) -> io::Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?;
+    run_future_with(Builder::new_current_thread(), future)
+}
+
+pub fn run_future_with<T>(mut builder: Builder, future: impl Future<Output = T>) -> io::Result<T> {
+    let runtime = builder.enable_all().build()?;
     let output = runtime.block_on(future);
     runtime.shutdown_background();
     Ok(output)

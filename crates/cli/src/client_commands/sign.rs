@@ -14,8 +14,8 @@ use frostproof_formats::{
     DatedSignature, ExistingSignature, FILE_NAMESPACE, HashAlgorithm, OPENPGP_KEY_UNIX_SECONDS,
     create_openpgp_statement, create_statement, validate_statement,
 };
-use frostproof_protocol::{Format, Hash, Name, Priority, PublicKey, SigningKey, Statement};
-use frostproof_provision::{load_signing_key, map_in_parallel};
+use frostproof_protocol::{Format, Hash, Name, PublicKey, SigningKey, Statement};
+use frostproof_provision::map_in_parallel;
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::{
     sync::{OnceCell, Semaphore},
@@ -29,7 +29,9 @@ use super::{
     input_file::{GivenDigest, InputFile},
     output::OutputOptions,
     reattachment::{Job, Run, VerifiedFile, is_in_future},
+    request_options::RequestOptions,
     sign_jobs::execute_jobs,
+    sign_list::{ListOptions, sign_list},
     sign_report::{FileReport, FileState, print_reports},
     signature_path::*,
 };
@@ -40,10 +42,11 @@ static WRITE_PERMITS: Semaphore = Semaphore::const_new(2);
 
 #[derive(clap::Args)]
 #[command(after_help = "Exit status: 0 all signed, 1 failed, 2 bad usage, 3 refused, 4 timed out.")]
+#[command(mut_arg("public_key", |argument| argument.requires("group")))]
 pub struct Arguments {
     /// The group that signs
-    #[arg(long)]
-    group: Name,
+    #[arg(long, required_unless_present = "from")]
+    group: Option<Name>,
     /// dsse (writes FILE.dsse.json), sshsig or raw (FILE.sig), openpgp (FILE.asc) or minisign (FILE.minisig)
     #[arg(long, default_value = "dsse")]
     format: Format,
@@ -56,34 +59,17 @@ pub struct Arguments {
     /// Sign this digest under the name of the one FILE, which need not exist
     #[arg(long, value_name = "ALGORITHM:HEX")]
     digest: Option<GivenDigest>,
-    /// A label to list the requests by
-    #[arg(long, value_name = "LABEL")]
-    release: Option<String>,
-    /// Yield to other requests
-    #[arg(long)]
-    backfill: bool,
-    /// Let the gateway refuse a request that is unsigned after this long [default: one day]
-    #[arg(long, value_name = "SECONDS")]
-    deadline_seconds: Option<u64>,
     /// Submit new requests for files whose requests were refused, but not cancelled
     #[arg(long)]
     retry_refused: bool,
-    /// Use other idempotency keys, to sign files whose requests were cancelled
-    #[arg(long, value_name = "N", default_value_t = 0)]
-    generation: u32,
-    /// Authorize the requests with this key, which the manifest lists as a requester
-    // Clap waives a required argument that conflicts with a given one.
-    #[arg(
-        long,
-        value_name = "FILE",
-        requires = "manifest",
-        conflicts_with = "public_key"
-    )]
-    requester_key: Option<PathBuf>,
+    #[command(flatten)]
+    request: RequestOptions,
+    #[command(flatten)]
+    list: ListOptions,
     #[command(flatten)]
     key_pin: KeyPin,
     /// Signature files of other files in the list are skipped
-    #[arg(value_name = "FILE", required = true)]
+    #[arg(value_name = "FILE", required_unless_present = "from")]
     files: Vec<PathBuf>,
     #[command(flatten)]
     output: OutputOptions,
@@ -93,6 +79,7 @@ pub struct Arguments {
 
 /// What a run knows about its group.
 struct GroupContext {
+    id: Name,
     key: PublicKey,
     /// The descriptor hash and the requester key, if the client signs its own authorizations.
     requester: Option<(Hash, SigningKey)>,
@@ -106,27 +93,31 @@ struct PreparedRequest {
 }
 
 impl Arguments {
+    pub fn has_list(&self) -> bool {
+        self.list.from.is_some()
+    }
+
     pub async fn run(self) -> Result<ExitCode> {
         if let Some(message) = self.find_usage_error() {
             clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, message + "\n").exit();
         }
-        let pinned = self.key_pin.load_key(Some(&self.group))?;
-        let requester_key = self
-            .requester_key
-            .as_ref()
-            .map(load_signing_key)
-            .transpose()?;
+        if let Some(path) = &self.list.from {
+            let (start_line, group) = (self.list.start_line, self.group.as_ref());
+            let (key_pin, connection) = (&self.key_pin, &self.connection);
+            return sign_list(path, start_line, group, self.request, key_pin, connection).await;
+        }
+        let group = self.group.as_ref().expect("files require --group");
+        let pinned = self.key_pin.load_key(Some(group))?;
+        let requester_key = self.request.load_requester_key()?;
         let mut options = self.connection.build_options()?;
-        options
-            .pinned_keys
-            .extend(pinned.key.map(|key| (self.group.clone(), key)));
+        (options.pinned_keys).extend(pinned.key.map(|key| (group.clone(), key)));
         let client = Client::new(options)?;
         let files = select_files(&self.files, Some(self.format));
         let mut reports: Vec<_> = files
             .iter()
             .map(|file| FileReport::new(file.path))
             .collect();
-        match client.get_group_key(&self.group).await {
+        match client.get_group_key(group).await {
             Ok(key) => {
                 let requester = pinned
                     .group
@@ -134,7 +125,11 @@ impl Arguments {
                     .zip(requester_key);
                 self.sign_files(
                     &client,
-                    &GroupContext { key, requester },
+                    &GroupContext {
+                        id: group.clone(),
+                        key,
+                        requester,
+                    },
                     &files,
                     &mut reports,
                 )
@@ -153,7 +148,7 @@ impl Arguments {
                 );
             }
         }
-        print_reports(&self.output, &reports, self.generation)
+        print_reports(&self.output, &reports, self.request.generation)
     }
 
     fn find_usage_error(&self) -> Option<String> {
@@ -161,6 +156,7 @@ impl Arguments {
         for (option, is_given, required_format) in [
             ("--namespace", self.namespace.is_some(), Format::Sshsig),
             ("--cleartext", self.cleartext, Format::Openpgp),
+            ("--from", self.has_list(), Format::Dsse),
         ] {
             if is_given && format != required_format {
                 return Some(format!(
@@ -211,7 +207,7 @@ impl Arguments {
         let run = Run {
             client,
             retry_refused: self.retry_refused,
-            generation: self.generation,
+            generation: self.request.generation,
             max_concurrent_lookups: self.connection.limit_concurrency(MAX_CONCURRENT_LOOKUPS),
             signing_started_at: Instant::now(),
             signing_timeout: self.connection.get_signing_timeout(),
@@ -329,20 +325,8 @@ impl Arguments {
     }
 
     fn create_request(&self, statement: Statement, group: &GroupContext) -> SignRequest {
-        let mut request = SignRequest {
-            deadline_seconds: self.deadline_seconds,
-            priority: if self.backfill {
-                Priority::Backfill
-            } else {
-                Priority::Normal
-            },
-            release: self.release.clone(),
-            ..SignRequest::new(self.group.clone(), statement)
-        };
-        if let Some((descriptor_hash, requester_key)) = &group.requester {
-            request.sign_authorization(*descriptor_hash, requester_key);
-        }
-        request
+        let requester = (group.requester.as_ref()).map(|(hash, key)| (*hash, key));
+        (self.request).create_request(group.id.clone(), statement, requester)
     }
 }
 

@@ -42,7 +42,7 @@ impl FileState {
 
 /// Why a file has no signature file.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum ErrorKind {
+pub enum ErrorKind {
     TimedOut,
     Refused,
     Cancelled,
@@ -52,7 +52,15 @@ enum ErrorKind {
 }
 
 impl ErrorKind {
-    fn get_label(self) -> &'static str {
+    pub fn get_state(self) -> FileState {
+        match self {
+            Self::TimedOut => FileState::TimedOut,
+            Self::Refused | Self::Cancelled => FileState::Refused,
+            _ => FileState::Failed,
+        }
+    }
+
+    pub fn get_label(self) -> &'static str {
         match self {
             Self::TimedOut => "no result",
             Self::Refused | Self::Cancelled | Self::Other => "not signed",
@@ -110,24 +118,26 @@ impl FileReport {
     }
 
     pub fn record_error(&mut self, error: anyhow::Error) {
-        let (kind, request_id) = match error.downcast_ref() {
-            Some(Error::Refused { id, code, .. }) if code == RefusalCode::Cancelled.as_str() => {
-                (ErrorKind::Cancelled, Some(*id))
-            }
-            Some(Error::Refused { id, .. }) => (ErrorKind::Refused, Some(*id)),
-            Some(Error::Timeout { id, .. }) => (ErrorKind::TimedOut, *id),
-            Some(Error::InvalidSignature { id, .. }) => (ErrorKind::InvalidResponse, Some(*id)),
-            Some(Error::InvalidResponse(_)) => (ErrorKind::InvalidResponse, None),
-            _ if error.is::<WriteError>() => (ErrorKind::WriteFailed, self.request_id),
-            _ => (ErrorKind::Other, None),
-        };
-        self.state = match kind {
-            ErrorKind::TimedOut => FileState::TimedOut,
-            ErrorKind::Refused | ErrorKind::Cancelled => FileState::Refused,
-            _ => FileState::Failed,
-        };
-        (self.error_kind, self.request_id) = (Some(kind), request_id);
+        let (kind, request_id) = classify_error(&error);
+        if kind != ErrorKind::WriteFailed {
+            self.request_id = request_id;
+        }
+        (self.state, self.error_kind) = (kind.get_state(), Some(kind));
         self.detail = Some(format!("{error:#}"));
+    }
+}
+
+pub fn classify_error(error: &anyhow::Error) -> (ErrorKind, Option<RequestId>) {
+    match error.downcast_ref() {
+        Some(Error::Refused { id, code, .. }) if code == RefusalCode::Cancelled.as_str() => {
+            (ErrorKind::Cancelled, Some(*id))
+        }
+        Some(Error::Refused { id, .. }) => (ErrorKind::Refused, Some(*id)),
+        Some(Error::Timeout { id, .. }) => (ErrorKind::TimedOut, *id),
+        Some(Error::InvalidSignature { id, .. }) => (ErrorKind::InvalidResponse, Some(*id)),
+        Some(Error::InvalidResponse(_)) => (ErrorKind::InvalidResponse, None),
+        _ if error.is::<WriteError>() => (ErrorKind::WriteFailed, None),
+        _ => (ErrorKind::Other, None),
     }
 }
 
@@ -145,7 +155,7 @@ pub fn print_reports(
         .collect()
     })?;
 
-    let mut counts = BTreeMap::<FileState, usize>::new();
+    let mut counts = BTreeMap::<FileState, u64>::new();
     let mut error_kinds = BTreeSet::new();
     for report in reports {
         *counts.entry(report.state).or_default() += 1;
@@ -154,17 +164,26 @@ pub fn print_reports(
             error_kinds.insert(kind);
         }
     }
-    let summary: Vec<_> = (counts.iter())
-        .map(|(state, count)| format!("{count} {}", state.get_label()))
-        .collect();
-    print_diagnostic(&summary.join(", "));
+    print_diagnostic(&format_counts(&counts));
     (error_kinds.into_iter())
         .filter_map(|kind| kind.describe_next_step(generation))
         .for_each(|line| print_diagnostic(&line));
-    Ok(ExitCode::from(match counts.keys().last() {
+    Ok(get_exit_code(&counts))
+}
+
+pub fn format_counts(counts: &BTreeMap<FileState, u64>) -> String {
+    let parts = (counts.iter()).map(|(state, count)| format!("{count} {}", state.get_label()));
+    match counts.is_empty() {
+        true => "0 signed".to_owned(),
+        false => Vec::from_iter(parts).join(", "),
+    }
+}
+
+pub fn get_exit_code(counts: &BTreeMap<FileState, u64>) -> ExitCode {
+    ExitCode::from(match counts.keys().last() {
         None | Some(FileState::Signed | FileState::AlreadySigned) => 0,
         Some(FileState::Failed) => 1,
         Some(FileState::Refused) => 3,
         Some(FileState::TimedOut) => 4,
-    }))
+    })
 }

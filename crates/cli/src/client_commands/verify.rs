@@ -26,6 +26,7 @@ const SKIPPED_NAME_DETAIL: &str =
 
 #[derive(clap::Args)]
 #[command(after_help = "Exit status: 0 all verified, 1 not verified, 2 bad usage.")]
+#[command(mut_arg("manifest", |argument| argument.requires("group")))]
 pub struct Arguments {
     /// The group that signed. Without --public-key or --manifest, a gateway supplies its key
     #[arg(long, required_unless_present = "public_key")]

@@ -9,6 +9,7 @@ mod existing_signatures;
 mod formats;
 mod harness;
 mod library;
+mod lists;
 mod lookups;
 mod reruns;
 mod signing;

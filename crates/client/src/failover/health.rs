@@ -40,6 +40,7 @@ struct Gateway {
     round_trips: [Option<Duration>; 2],
     /// As the gateway last reported it.
     leader_round_trip: Duration,
+    id: Option<u64>,
 }
 
 impl Gateway {
@@ -136,7 +137,6 @@ impl Health {
                 gateway.heard_at.is_none(),
                 are_penalties_applied && gateway.is_penalized(now),
                 gateway.get_call_round_trip() > slow_call_round_trip,
-                // The leader's placement follows the gateways at which calls arrive.
                 gateway.get_round_trip() > slow_round_trip,
                 gateway.call_count,
             )
@@ -189,6 +189,17 @@ impl Health {
             }
         };
         self.select_gateway(candidates.filter(is_target), now)
+    }
+
+    /// Returns `ID=MILLISECONDS` for each gateway that is up, separated by commas.
+    pub fn format_round_trips(&self, now: Instant) -> String {
+        let entries = (0..self.gateways.len())
+            .filter(|&index| !self.is_down(index, now))
+            .filter_map(|index| {
+                (self.gateways[index].id).zip(self.gateways[index].get_round_trip())
+            })
+            .map(|(id, round_trip)| format!("{id}={}", round_trip.as_millis()));
+        Vec::from_iter(entries).join(",")
     }
 
     pub fn has_hedge_credit(&self) -> bool {
@@ -270,8 +281,12 @@ impl Health {
         if outcome == ProbeOutcome::Unready {
             gateway.reported_unready_at = Some(now);
         }
-        if let ProbeOutcome::Ready { leader_round_trip } = outcome {
-            gateway.leader_round_trip = leader_round_trip;
+        if let ProbeOutcome::Ready {
+            leader_round_trip,
+            gateway_id,
+        } = outcome
+        {
+            (gateway.leader_round_trip, gateway.id) = (leader_round_trip, gateway_id);
             let round_trip = gateway.probed_at.map(|time| now - time);
             gateway.round_trips = [round_trip, gateway.round_trips[0]];
         }
@@ -285,7 +300,10 @@ mod tests {
     fn probe_gateway(health: &mut Health, index: usize, start: Instant, round_trip_ms: u64) {
         assert!(health.start_probe(index, Duration::ZERO, start));
         let leader_round_trip = health.gateways[index].leader_round_trip;
-        let outcome = ProbeOutcome::Ready { leader_round_trip };
+        let outcome = ProbeOutcome::Ready {
+            leader_round_trip,
+            gateway_id: Some(10 + index as u64),
+        };
         health.finish_probe(index, outcome, start + Duration::from_millis(round_trip_ms));
     }
 
@@ -347,6 +365,7 @@ mod tests {
         let now = start + Duration::from_secs(3);
         health.finish_probe(0, ProbeOutcome::TimedOut, now);
         assert_eq!(health.select_gateway(0..3, now), Some(1));
+        assert_eq!(health.format_round_trips(now), "11=90,12=90");
         probe_gateway(&mut health, 0, now, 1);
         assert_eq!(health.select_gateway(0..3, now), Some(0));
     }

@@ -1,4 +1,4 @@
-//! Which gateway gets a call, and when the call is repeated elsewhere. It is independent of HTTP.
+//! Which gateway gets a call, and when the call is repeated elsewhere.
 //!
 //! A long poll is indistinguishable from a lost gateway, so a waiting call has its gateway probed.
 //! When that gateway stays silent while another answers, the call is hedged: it is sent there too,
@@ -18,6 +18,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use reqwest::RequestBuilder;
 use tokio::time::{Instant, sleep_until};
 
 use health::Health;
@@ -124,6 +125,14 @@ impl Failover {
             response_timeout: response_timeout.min(MAX_TIMEOUT),
             probe: Box::new(probe),
             hedge_count: AtomicU64::new(0),
+        }
+    }
+
+    /// Tells the gateways how far each is from this client, by which they place their leader.
+    pub fn attach_round_trips(&self, submission: RequestBuilder) -> RequestBuilder {
+        match lock_health(&self.health).format_round_trips(Instant::now()) {
+            round_trips if round_trips.is_empty() => submission,
+            round_trips => submission.header("frostproof-round-trips-ms", round_trips),
         }
     }
 

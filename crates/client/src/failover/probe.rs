@@ -1,16 +1,18 @@
 //! The call to `/readyz`.
 
-use std::time::Duration;
+use std::{str::FromStr, time::Duration};
 
 use reqwest::{RequestBuilder, Response};
 
 const LEADER_ROUND_TRIP_HEADER: &str = "frostproof-leader-round-trip-ms";
+const GATEWAY_ID_HEADER: &str = "frostproof-gateway-id";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ProbeOutcome {
     Ready {
         /// Zero at the leader, and if the gateway does not report it.
         leader_round_trip: Duration,
+        gateway_id: Option<u64>,
     },
     /// A 5xx or a connection error.
     Unready,
@@ -33,14 +35,14 @@ async fn read_outcome(request: RequestBuilder) -> reqwest::Result<ProbeOutcome> 
     Ok(match response.status().is_server_error() {
         true => ProbeOutcome::Unready,
         false => ProbeOutcome::Ready {
-            leader_round_trip: parse_leader_round_trip(&response).unwrap_or_default(),
+            leader_round_trip: Duration::from_millis(
+                parse_header::<u32>(&response, LEADER_ROUND_TRIP_HEADER).map_or(0, u64::from),
+            ),
+            gateway_id: parse_header(&response, GATEWAY_ID_HEADER),
         },
     })
 }
 
-fn parse_leader_round_trip(response: &Response) -> Option<Duration> {
-    let text = response.headers().get(LEADER_ROUND_TRIP_HEADER)?.to_str();
-    Some(Duration::from_millis(
-        text.ok()?.parse::<u32>().ok()?.into(),
-    ))
+fn parse_header<T: FromStr>(response: &Response, name: &str) -> Option<T> {
+    response.headers().get(name)?.to_str().ok()?.parse().ok()
 }

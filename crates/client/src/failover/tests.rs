@@ -46,6 +46,7 @@ impl Cluster {
             let outcome = match state {
                 State::Working | State::Throttling => ProbeOutcome::Ready {
                     leader_round_trip: Duration::ZERO,
+                    gateway_id: None,
                 },
                 State::Leaderless | State::Unavailable => ProbeOutcome::Unready,
                 State::Silent => ProbeOutcome::TimedOut,

@@ -163,7 +163,7 @@ impl GatewayPool {
             request = request.header("idempotency-key", key);
         }
         if !call.body.is_empty() {
-            request = request
+            request = (self.failover.attach_round_trips(request))
                 .header(CONTENT_TYPE, "application/json")
                 .body(call.body.clone());
         }

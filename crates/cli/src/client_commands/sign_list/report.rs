@@ -1,0 +1,140 @@
+//! The output of `sign --from`.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use frostproof_client::{Error, Problem, SignedRequest};
+use frostproof_formats::{DsseEnvelope, build_dsse_envelope};
+use frostproof_protocol::{RequestId, Statement};
+use serde::Serialize;
+
+use super::{
+    input::{Fields, InvalidLine, Line, ValidLine},
+    progress::Progress,
+};
+use crate::client_commands::sign_report::{FileState, classify_error};
+
+/// The output has the cause of every further line.
+const MAX_DIAGNOSTIC_COUNT: u64 = 100;
+
+pub type LineResult = Result<(ValidLine, Result<SignedRequest, Error>), InvalidLine>;
+
+#[derive(Serialize)]
+struct OutputLine {
+    line: u64,
+    #[serde(flatten)]
+    fields: Fields,
+    state: FileState,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    request_id: Option<RequestId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    envelope: Option<DsseEnvelope>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    code: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    detail: Option<String>,
+}
+
+pub struct Report {
+    pub progress: Progress,
+    pub counts: BTreeMap<FileState, u64>,
+    /// The first line that the same command may still get signed.
+    pub resume_line: Option<u64>,
+    /// Why every further line would fail too.
+    pub stop_cause: Option<String>,
+    timeout: Duration,
+    signed_at: Instant,
+    diagnostic_count: u64,
+}
+
+impl Report {
+    pub fn new(progress: Progress, timeout: Duration) -> Self {
+        Self {
+            progress,
+            counts: BTreeMap::new(),
+            resume_line: None,
+            stop_cause: None,
+            timeout,
+            signed_at: Instant::now(),
+            diagnostic_count: 0,
+        }
+    }
+
+    /// Appends the line's JSON to `output`.
+    pub fn encode_result(&mut self, result: LineResult, output: &mut Vec<u8>) {
+        let (line, result) = match result {
+            Ok((ValidLine(line, request), Ok(signed))) => (line, Ok((request.statement, signed))),
+            Ok((ValidLine(line, _), Err(error))) => {
+                self.check_error(&line, &error);
+                (line, Err(error.into()))
+            }
+            Err(InvalidLine(line, error)) => (line, Err(error)),
+        };
+        self.progress.count_line(line.size_bytes);
+        let mut entry = OutputLine {
+            line: line.number,
+            fields: line.fields,
+            state: FileState::Signed,
+            request_id: None,
+            envelope: None,
+            code: None,
+            detail: None,
+        };
+        match result {
+            Ok((statement, signed)) => {
+                self.signed_at = Instant::now();
+                entry.request_id = Some(signed.id);
+                entry.envelope = Some(build_envelope(&statement, &signed));
+            }
+            Err(error) => self.describe_error(&mut entry, &error),
+        }
+        *self.counts.entry(entry.state).or_default() += 1;
+        serde_json::to_writer(&mut *output, &entry).expect("the writer is in memory");
+        output.push(b'\n');
+    }
+
+    fn check_error(&mut self, line: &Line, error: &Error) {
+        let stop_cause = match error {
+            Error::Rejected(Problem { status: 401, .. }) | Error::Certificate(_) => {
+                Some(error.to_string())
+            }
+            Error::Timeout { .. } => (self.signed_at.elapsed() >= self.timeout)
+                .then(|| format!("no line was signed for {} s", self.timeout.as_secs())),
+            _ => return,
+        };
+        self.resume_line.get_or_insert(line.number);
+        self.stop_cause = self.stop_cause.take().or(stop_cause);
+    }
+
+    fn describe_error(&mut self, entry: &mut OutputLine, error: &anyhow::Error) {
+        let (kind, request_id) = classify_error(error);
+        let detail = format!("{error:#}");
+        self.diagnostic_count += 1;
+        if self.diagnostic_count <= MAX_DIAGNOSTIC_COUNT {
+            let diagnostic = format!("{}: line {}: {detail}", kind.get_label(), entry.line);
+            self.progress.print_diagnostic(&diagnostic);
+        } else if self.diagnostic_count == MAX_DIAGNOSTIC_COUNT + 1 {
+            (self.progress).print_diagnostic("further causes are only in the output's `detail`");
+        }
+        (entry.state, entry.request_id) = (kind.get_state(), request_id);
+        entry.detail = Some(detail);
+        if let Some(Error::Refused { code, .. } | Error::Rejected(Problem { code, .. })) =
+            error.downcast_ref()
+        {
+            entry.code = Some(code.clone());
+        }
+    }
+}
+
+fn build_envelope(statement: &Statement, signed: &SignedRequest) -> DsseEnvelope {
+    let Statement::Dsse {
+        payload_type,
+        payload,
+    } = statement
+    else {
+        unreachable!("each line has a DSSE statement");
+    };
+    build_dsse_envelope(payload_type, payload, &signed.group_key, &signed.signature)
+}
