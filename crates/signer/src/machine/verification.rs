@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use frostproof_formats::{build_message, get_subject_names, validate_statement};
-use frostproof_frost::{KeyShare, Round};
+use frostproof_frost::{
+    KeyShare, Round, RoundInput, SignatureVerifier, SignedMessage, build_rounds, verify_signatures,
+};
 use frostproof_protocol::{
     Authorization, Canonical, CommitmentPackage, Group, Hash, Name, PackageBuilder, PublicKey,
     RoundHeader, RoundId, Signed,
@@ -69,71 +71,152 @@ pub(super) struct Verification {
     pub rejections: Vec<(SignRequest, DeclineReason)>,
 }
 
-/// Returns one verification per message, in order. The messages may be of any groups and links.
+/// A statement that has passed all checks but that of its authorization's signature.
+struct StatementDraft<'a> {
+    membership: &'a Membership,
+    key_share: &'a KeyShare,
+    requester_name: &'a Name,
+    verifier: &'a SignatureVerifier,
+    statement_hash: Hash,
+    authorization_bytes: Vec<u8>,
+    message: Bytes,
+}
+
+/// A package that has passed the checks that need no arithmetic.
+struct PackageDraft<'a> {
+    key_share: &'a KeyShare,
+    verifier: &'a SignatureVerifier,
+    builder: PackageBuilder,
+    commitment_index: usize,
+}
+
+/// A round that has passed all checks but that of its header's signature.
+struct RoundDraft<'a> {
+    verifier: &'a SignatureVerifier,
+    round: Round,
+    package: CommitmentPackage,
+    header: Signed<RoundHeader>,
+    header_bytes: Vec<u8>,
+    commitment_index: usize,
+}
+
+/// Returns one verification per message, in order. The messages may be of any groups and links. The
+/// requests of one message differ only in their packages.
+///
+/// The signatures are verified last, because even a lone round has two, which share the lanes.
 pub(super) fn verify_messages(
     keyring: &Keyring,
     messages: Vec<(Owner, Vec<SignRequest>)>,
 ) -> Vec<Verification> {
-    (messages.into_iter())
-        .map(|(owner, requests)| verify_requests(keyring, owner, requests))
+    let statements = Vec::from_iter(
+        (messages.iter()).map(|(_, requests)| check_statement(keyring, &requests[0])),
+    );
+    let mut packages = Vec::with_capacity(messages.len());
+    for ((owner, requests), statement) in messages.iter().zip(&statements) {
+        packages.extend(requests.iter().map(|request| {
+            let statement = statement.as_ref().map_err(|reason| *reason)?;
+            Ok((
+                request,
+                check_package(keyring, owner.coordinator, statement, request)?,
+            ))
+        }));
+    }
+    let rounds = build_packages(packages);
+
+    let authorizations =
+        (statements.iter().zip(&messages)).filter_map(|(statement, (_, requests))| {
+            let statement = statement.as_ref().ok()?;
+            Some(SignedMessage {
+                verifier: statement.verifier,
+                message: &statement.authorization_bytes,
+                signature: &requests[0].authorization.signature.0,
+            })
+        });
+    let headers = rounds.iter().flatten().map(|round| SignedMessage {
+        verifier: round.verifier,
+        message: &round.header_bytes,
+        signature: &round.header.signature.0,
+    });
+    let verdicts = verify_signatures(&Vec::from_iter(authorizations.chain(headers)));
+    let (authorization_verdicts, header_verdicts) =
+        verdicts.split_at(statements.iter().flatten().count());
+    let mut rounds = apply_verdicts(rounds, header_verdicts, DeclineReason::InvalidHeader);
+    let statements = apply_verdicts(
+        statements,
+        authorization_verdicts,
+        DeclineReason::Unauthorized,
+    );
+    (messages.into_iter().zip(statements))
+        .map(|((owner, requests), statement)| {
+            finish_message(owner, requests, statement, &mut rounds)
+        })
         .collect()
 }
 
-/// `requests` are those of one message, so they differ only in their packages.
-fn verify_requests(keyring: &Keyring, owner: Owner, requests: Vec<SignRequest>) -> Verification {
-    let mut verification = Verification {
-        coordinator: owner.coordinator,
-        batch: None,
-        rejections: Vec::new(),
-    };
-    let statement = match authorize_statement(keyring, &requests[0]) {
-        Ok(statement) => Arc::new(statement),
-        Err(reason) => {
-            verification
-                .rejections
-                .extend(requests.into_iter().map(|request| (request, reason)));
-            return verification;
-        }
-    };
-    let message = build_message(&requests[0].statement);
-    let mut rounds = Vec::with_capacity(requests.len());
-    for request in requests {
-        match verify_package(keyring, owner.coordinator, &request, message.clone()) {
-            Ok((round, package, header, commitment_index)) => {
-                rounds.push(VerifiedRound {
-                    request,
-                    round,
-                    package,
-                    header,
-                    commitment_index,
-                });
-            }
-            Err(reason) => verification.rejections.push((request, reason)),
+/// `verdicts` has one entry per draft that is not an error yet.
+fn apply_verdicts<T>(
+    drafts: Vec<Result<T, DeclineReason>>,
+    verdicts: &[bool],
+    reason: DeclineReason,
+) -> impl Iterator<Item = Result<T, DeclineReason>> {
+    let mut verdicts = verdicts.iter();
+    (drafts.into_iter()).map(move |draft| {
+        let draft = draft?;
+        let is_valid = verdicts.next().expect("each draft has a verdict");
+        is_valid.then_some(draft).ok_or(reason)
+    })
+}
+
+/// Takes one of `drafts` per request. The signatures of `statement` and of each draft are valid.
+fn finish_message<'a>(
+    owner: Owner,
+    requests: Vec<SignRequest>,
+    statement: Result<StatementDraft, DeclineReason>,
+    drafts: &mut impl Iterator<Item = Result<RoundDraft<'a>, DeclineReason>>,
+) -> Verification {
+    let (mut rounds, mut rejections) = (Vec::with_capacity(requests.len()), Vec::new());
+    for (request, draft) in requests.into_iter().zip(drafts) {
+        match statement.as_ref().map_err(|reason| *reason).and(draft) {
+            Ok(draft) => rounds.push(VerifiedRound {
+                request,
+                round: draft.round,
+                package: draft.package,
+                header: draft.header,
+                commitment_index: draft.commitment_index,
+            }),
+            Err(reason) => rejections.push((request, reason)),
         }
     }
-    verification.batch = (!rounds.is_empty()).then_some(RoundBatch {
-        owner,
-        class: TrafficClass::Single,
-        statement,
-        rounds,
-    });
-    verification
+    let batch = statement
+        .ok()
+        .filter(|_| !rounds.is_empty())
+        .map(|statement| RoundBatch {
+            owner,
+            class: TrafficClass::Single,
+            statement: Arc::new(AuthorizedStatement {
+                group: statement.membership.group.clone(),
+                statement_hash: statement.statement_hash,
+                authorization_hash: Hash::digest(&statement.authorization_bytes),
+                requester: statement.requester_name.clone(),
+                requester_key: rounds[0].request.authorization.requester_key,
+                names: get_subject_names(&rounds[0].request.statement),
+            }),
+            rounds,
+        });
+    Verification {
+        coordinator: owner.coordinator,
+        batch,
+        rejections,
+    }
 }
 
-fn find_key_share<'a>(
+fn check_statement<'a>(
     keyring: &'a Keyring,
     request: &SignRequest,
-) -> Result<(&'a Membership, &'a KeyShare), DeclineReason> {
-    (keyring.memberships.get(&request.descriptor_hash))
+) -> Result<StatementDraft<'a>, DeclineReason> {
+    let (membership, key_share) = (keyring.memberships.get(&request.descriptor_hash))
         .and_then(|membership| Some((membership, membership.key_share.as_ref()?)))
-        .ok_or(DeclineReason::UnknownGroup)
-}
-
-fn authorize_statement(
-    keyring: &Keyring,
-    request: &SignRequest,
-) -> Result<AuthorizedStatement, DeclineReason> {
-    let (membership, _) = find_key_share(keyring, request)?;
+        .ok_or(DeclineReason::UnknownGroup)?;
     let group = &membership.group;
     validate_statement(&request.statement).map_err(|_| DeclineReason::MalformedPackage)?;
     // P8. A later manifest or approval can pass these checks, so the decline is transient and unsigned.
@@ -143,72 +226,184 @@ fn authorize_statement(
         .filter(|_| terms.formats.contains(&request.statement.get_format()))
         .filter(|_| !group.is_foreign_certification(&request.statement))
         .ok_or(DeclineReason::Unauthorized)?;
-    let verifier = &keyring.requesters[&requester.key].verifier;
-    let statement_hash = request.statement.compute_hash();
-    let authorization_bytes = Authorization {
+    let authorization = Authorization {
         descriptor_hash: group.descriptor_hash,
-        statement_hash,
-    }
-    .to_canonical_bytes();
-    if !verifier.verify(&authorization_bytes, &request.authorization.signature.0) {
-        return Err(DeclineReason::Unauthorized);
-    }
-
-    Ok(AuthorizedStatement {
-        group: group.clone(),
-        statement_hash,
-        authorization_hash: Hash::digest(&authorization_bytes),
-        requester: requester.name.clone(),
-        requester_key: request.authorization.requester_key,
-        names: get_subject_names(&request.statement),
+        statement_hash: request.statement.compute_hash(),
+    };
+    Ok(StatementDraft {
+        membership,
+        key_share,
+        requester_name: &requester.name,
+        verifier: &keyring.requesters[&requester.key].verifier,
+        statement_hash: authorization.statement_hash,
+        authorization_bytes: authorization.to_canonical_bytes(),
+        message: build_message(&request.statement),
     })
 }
 
-fn verify_package(
-    keyring: &Keyring,
+fn check_package<'a>(
+    keyring: &'a Keyring,
     peer: PublicKey,
+    statement: &StatementDraft<'a>,
     request: &SignRequest,
-    message: Bytes,
-) -> Result<(Round, CommitmentPackage, Signed<RoundHeader>, usize), DeclineReason> {
-    let (membership, key_share) = find_key_share(keyring, request)?;
-    let group = &membership.group;
+) -> Result<PackageDraft<'a>, DeclineReason> {
+    let group = &statement.membership.group;
     let coordinator = (keyring.coordinators.get(&peer))
         .filter(|_| request.round_id.coordinator_key == peer)
         .filter(|_| request.round_id.counter <= RoundId::MAX_COUNTER)
         .ok_or(DeclineReason::InvalidHeader)?;
 
     let commitments = &request.commitments;
-    if commitments.len() != usize::from(group.descriptor.threshold)
+    if request.descriptor_hash != group.descriptor_hash
+        || commitments.len() != usize::from(group.descriptor.threshold)
         || !commitments.is_sorted_by(|left, right| left.0 < right.0)
     {
         return Err(DeclineReason::MalformedPackage);
     }
     let commitment_index = (commitments.iter())
-        .position(|(index, _)| *index == membership.member_index)
+        .position(|(index, _)| *index == statement.membership.member_index)
         .ok_or(DeclineReason::MalformedPackage)?;
-    let builder =
-        PackageBuilder::new(group, message, commitments).ok_or(DeclineReason::MalformedPackage)?;
+    let builder = PackageBuilder::new(group, statement.message.clone(), commitments)
+        .ok_or(DeclineReason::MalformedPackage)?;
     // P6: the leader relies on this when it does not wait for the members outside a package.
     let member_mask = (commitments.iter()).fold(0, |mask, (index, _)| mask | 1 << index);
     if !request.round_id.allows_members(group, member_mask) {
         return Err(DeclineReason::InvalidHeader);
     }
-    let round = Round::from_wire_for_signer(key_share, &builder.message, &builder.participants)
-        .ok()
-        .filter(|round| round.get_challenge() == request.challenge.0)
-        .ok_or(DeclineReason::MalformedPackage)?;
-    let (package, body) = builder.build(
-        request.round_id,
-        request.request_id,
-        round.get_encoded_commitments(),
-        round.get_challenge(),
-    );
-    let header = Signed {
-        body,
-        signature: request.header_signature,
+    Ok(PackageDraft {
+        key_share: statement.key_share,
+        verifier: &coordinator.verifier,
+        builder,
+        commitment_index,
+    })
+}
+
+fn build_packages<'a>(
+    packages: Vec<Result<(&SignRequest, PackageDraft<'a>), DeclineReason>>,
+) -> Vec<Result<RoundDraft<'a>, DeclineReason>> {
+    let inputs = packages.iter().flatten().map(|(_, draft)| {
+        RoundInput::for_signer(
+            draft.key_share,
+            &draft.builder.message,
+            &draft.builder.participants,
+            &[],
+        )
+    });
+    let mut rounds = build_rounds(&Vec::from_iter(inputs)).into_iter();
+    let mut build_package = |(request, draft): (&SignRequest, PackageDraft<'a>)| {
+        let round = (rounds.next().expect("each input has a result").ok())
+            .filter(|round| round.get_challenge() == request.challenge.0)
+            .ok_or(DeclineReason::MalformedPackage)?;
+        let (package, body) = draft.builder.build(
+            request.round_id,
+            request.request_id,
+            round.get_encoded_commitments(),
+            round.get_challenge(),
+        );
+        Ok(RoundDraft {
+            verifier: draft.verifier,
+            round,
+            package,
+            header: Signed {
+                body,
+                signature: request.header_signature,
+            },
+            header_bytes: body.to_canonical_bytes(),
+            commitment_index: draft.commitment_index,
+        })
     };
-    if !(coordinator.verifier).verify(&header.body.to_canonical_bytes(), &header.signature.0) {
-        return Err(DeclineReason::InvalidHeader);
+    packages
+        .into_iter()
+        .map(|package| package.and_then(&mut build_package))
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use frostproof_dealer::DealerOptions;
+    use frostproof_frost::NonceGenerator;
+
+    use super::*;
+    use crate::fixture::{Peers, create_statement};
+
+    /// Each message has two packages, of which a fault spoils the first, and with its statement both.
+    #[test]
+    fn each_request_of_a_batch_has_its_own_verdict() {
+        use DeclineReason::*;
+        type Fault = (fn(&mut SignRequest), [Option<DeclineReason>; 2]);
+        let faults: [Fault; 8] = [
+            (
+                |request| request.descriptor_hash.0[0] ^= 1,
+                [Some(UnknownGroup); 2],
+            ),
+            (|_| {}, [None; 2]),
+            (
+                |request| request.authorization.signature.0[0] ^= 1,
+                [Some(Unauthorized); 2],
+            ),
+            (
+                |request| request.challenge.0[0] ^= 1,
+                [Some(MalformedPackage), None],
+            ),
+            (
+                |request| request.authorization.requester_key.0[0] ^= 1,
+                [Some(Unauthorized); 2],
+            ),
+            (
+                |request| request.header_signature.0[0] ^= 1,
+                [Some(InvalidHeader), None],
+            ),
+            (
+                |request| request.commitments.truncate(1),
+                [Some(MalformedPackage), None],
+            ),
+            (
+                |request| request.commitments[1].1[0] = [0; 32],
+                [Some(MalformedPackage), None],
+            ),
+        ];
+        let peers = Peers::new(&DealerOptions::default());
+        let faults = faults.repeat(3);
+        let messages =
+            Vec::from_iter(faults.iter().enumerate().map(|(index, (inject_fault, _))| {
+                let mut requests = Vec::from_iter(
+                    NonceGenerator::new(&[1; 32])
+                        .generate(2, &mut rand::rng())
+                        .iter()
+                        .map(|nonce| {
+                            peers.create_request(
+                                0,
+                                0,
+                                nonce.get_commitment(),
+                                create_statement(&index.to_string()),
+                            )
+                        }),
+                );
+                let owner = Owner {
+                    coordinator: peers.get_coordinator(0),
+                    group: requests[0].descriptor_hash,
+                };
+                inject_fault(&mut requests[0]);
+                (owner, requests)
+            }));
+        let verifications = verify_messages(&peers.create_keyring(0), messages.clone());
+        assert_eq!(verifications.len(), faults.len());
+        for ((verification, (_, requests)), (_, reasons)) in
+            verifications.into_iter().zip(messages).zip(faults)
+        {
+            let (mut accepted, mut rejected) = (Vec::new(), Vec::new());
+            for (request, reason) in requests.into_iter().zip(reasons) {
+                match reason {
+                    Some(reason) => rejected.push((request, reason)),
+                    None => accepted.push(request),
+                }
+            }
+            assert_eq!(verification.rejections, rejected);
+            let rounds = verification
+                .batch
+                .into_iter()
+                .flat_map(|batch| batch.rounds);
+            assert_eq!(Vec::from_iter(rounds.map(|round| round.request)), accepted);
+        }
     }
-    Ok((round, package, header, commitment_index))
 }
