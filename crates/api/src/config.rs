@@ -21,7 +21,7 @@ pub struct HttpConfig {
 pub struct HttpOptions {
     /// Allows plain HTTP on an address other than loopback.
     pub tls_terminated_by_proxy: bool,
-    /// Further connections wait in the kernel's backlog.
+    /// Further connections are closed at once.
     pub max_connections: NonZeroU32,
     /// The memory for request bodies that are in use, and as much again for unread responses.
     pub max_buffered_body_bytes: u32,

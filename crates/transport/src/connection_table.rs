@@ -18,6 +18,9 @@ use tokio_util::sync::CancellationToken;
 /// One host commonly owns a whole /64.
 const IPV6_SOURCE_MASK: Ipv6Addr = Ipv6Addr::from_bits(u128::MAX << 64);
 
+/// A wait for the end of a grace period notices this soon that its connection has authenticated.
+const RECHECK_INTERVAL: Duration = Duration::from_millis(20);
+
 /// At its limit, a new connection replaces one that has not authenticated: the oldest of the source
 /// that has the most of them.
 pub struct ConnectionTable {
@@ -66,8 +69,32 @@ impl ConnectionTable {
         let permit = tokio::select! {
             biased;
             permit = self.permits.clone().acquire_owned() => permit,
-            () = self.close_unauthenticated() => self.permits.clone().acquire_owned().await,
+            _ = self.close_unauthenticated() => self.permits.clone().acquire_owned().await,
         };
+        self.add_connection(permit.expect("the semaphore is never closed"), remote_ip)
+    }
+
+    /// Like `admit_connection`, but returns `None` instead of waiting for an authenticated connection to end.
+    pub async fn try_admit_connection(
+        &mut self,
+        remote_ip: Option<IpAddr>,
+    ) -> Option<ConnectionPermit> {
+        let permit = tokio::select! {
+            biased;
+            permit = self.permits.clone().acquire_owned() => permit.ok(),
+            has_closed = self.close_unauthenticated() => match has_closed {
+                true => self.permits.clone().acquire_owned().await.ok(),
+                false => self.permits.clone().try_acquire_owned().ok(),
+            },
+        };
+        Some(self.add_connection(permit?, remote_ip))
+    }
+
+    fn add_connection(
+        &mut self,
+        permit: OwnedSemaphorePermit,
+        remote_ip: Option<IpAddr>,
+    ) -> ConnectionPermit {
         self.accepted_count += 1;
         let permit = ConnectionPermit {
             closing: CancellationToken::new(),
@@ -77,7 +104,7 @@ impl ConnectionTable {
             }),
             number: self.accepted_count,
             unauthenticated: self.unauthenticated.clone(),
-            _permit: permit.expect("the semaphore is never closed"),
+            _permit: permit,
         };
         let entry = (Instant::now() + self.grace_period, permit.closing.clone());
         let mut sources = self.unauthenticated.lock();
@@ -86,8 +113,8 @@ impl ConnectionTable {
         permit
     }
 
-    /// Returns once it has closed a connection, a permit is free, or all have authenticated.
-    async fn close_unauthenticated(&mut self) {
+    /// Returns true once it has closed a connection, or false once a permit is free or all have authenticated.
+    async fn close_unauthenticated(&mut self) -> bool {
         // A task that has used up its cooperative budget finds `acquire` pending beside free permits.
         while self.permits.available_permits() == 0
             && let Some(grace_end) = self.unauthenticated.get_first_grace_end()
@@ -96,10 +123,12 @@ impl ConnectionTable {
             let delay = (grace_end - now).max(self.eviction_clock - (now + self.grace_period));
             if delay.is_zero() {
                 self.eviction_clock = self.eviction_clock.max(now) + self.eviction_interval;
-                return self.unauthenticated.close_oldest_of_largest_source();
+                self.unauthenticated.close_oldest_of_largest_source();
+                return true;
             }
-            sleep(delay).await;
+            sleep(delay.min(RECHECK_INTERVAL)).await;
         }
+        false
     }
 }
 

@@ -325,17 +325,41 @@ async fn connection_whose_token_has_expired_is_replaced() {
     // The first connection shows the token before its expiry, and the second afterwards.
     let mut streams = Vec::new();
     for _ in 0..3 {
-        let mut stream = TcpStream::connect(leader.server.get_local_address())
-            .await
-            .unwrap();
-        stream.write_all(head.as_bytes()).await.unwrap();
+        let connect = async {
+            loop {
+                match open_connection(&leader, &head).await {
+                    Ok(stream) => return stream,
+                    Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+                }
+            }
+        };
         // Shorter than the timeout of an idle connection.
-        timeout(Duration::from_secs(100), stream.read_u8())
-            .await
-            .unwrap()
-            .unwrap();
-        streams.push(stream);
+        streams.push(timeout(Duration::from_secs(100), connect).await.unwrap());
     }
+}
+
+/// Returns the new connection once a response has begun.
+async fn open_connection(gateway: &Gateway, head: &str) -> std::io::Result<TcpStream> {
+    let mut stream = TcpStream::connect(gateway.server.get_local_address()).await?;
+    stream.write_all(head.as_bytes()).await?;
+    stream.read_u8().await?;
+    Ok(stream)
+}
+
+#[tokio::test]
+async fn connection_beyond_the_limit_is_refused_while_all_others_have_a_token() {
+    let options = HttpOptions {
+        max_connections: NonZeroU32::MIN,
+        ..Default::default()
+    };
+    let (_cluster, leader, _) = Cluster::start(options).await;
+    let head = format!("GET /healthz HTTP/1.1\r\nAuthorization: Bearer {ADMIN_TOKEN}\r\n\r\n");
+    let stream = open_connection(&leader, &head).await.unwrap();
+    for _ in 0..3 {
+        assert!(open_connection(&leader, &head).await.is_err());
+    }
+    drop(stream);
+    while open_connection(&leader, &head).await.is_err() {}
 }
 
 #[tokio::test]
