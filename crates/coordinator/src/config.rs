@@ -12,7 +12,7 @@ use frostproof_node::{LogConfig, deserialize_path, load_config, resolve_path};
 use frostproof_protocol::{MAX_PAYLOAD_BYTES, wire::Credit};
 use serde::{Deserialize, Serialize};
 
-use crate::signers::MAX_REQUESTED_POOL_SIZE;
+use crate::signers::MAX_INITIAL_POOL_SIZE;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,7 +28,7 @@ pub struct Config {
     pub listen: SocketAddr,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub metrics_listen: Option<SocketAddr>,
-    /// The default is the core count, up to 8.
+    /// The default is the core count.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub worker_threads: Option<NonZeroUsize>,
     /// A vmclock device whose VM generation counter is required. By default `/dev/vmclock0` is used
@@ -103,7 +103,7 @@ impl Default for SchedulingConfig {
             extra_sets: ExtraSets::Adaptive,
             extra_set_rate: 2500,
             ping_interval_ms: 30_000,
-            max_pending_requests: 2048,
+            max_pending_requests: 32_768,
             max_pending_bytes: 64 << 20,
         }
     }
@@ -127,7 +127,7 @@ impl SchedulingConfig {
             (
                 "pool_size",
                 self.pool_size.into(),
-                1..=MAX_REQUESTED_POOL_SIZE as u64,
+                1..=MAX_INITIAL_POOL_SIZE as u64,
             ),
             ("timeout_margin_ms", self.timeout_margin_ms, 1..=2000),
             ("extra_set_rate", self.extra_set_rate.into(), 1..=1_000_000),

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, num::NonZeroUsize, rc::Rc, sync::Arc, time::Dur
 
 use anyhow::Context;
 use frostproof_distribution::{Reloads, Subscriber};
-use frostproof_flow::{Cost, ROUND_COST, SizeClass};
+use frostproof_flow::{Cost, ROUND_COST, SizeClass, compute_cost};
 use frostproof_node::{
     Dialers, EncodedMessage, LinkTable, PeerEvent, ReloadSignal, VmGeneration, Witness,
     disable_core_dumps, init_logging, lock_data_directory, raise_open_file_limit, serve_metrics,
@@ -12,7 +12,10 @@ use frostproof_node::{
 };
 use frostproof_protocol::{
     Manifest, PublicKey, Role, get_public_key,
-    wire::{CoordinatorToGateway, CoordinatorToSigner, MAX_FRAME_BYTES, SignBatch, decode_message},
+    wire::{
+        CoordinatorToGateway, CoordinatorToSigner, MAX_FRAME_BYTES, RoundBatch, SignedRequest,
+        decode_message,
+    },
 };
 use frostproof_provision::load_signing_key;
 use frostproof_transport::{
@@ -27,14 +30,20 @@ use tokio::{
 use crate::{
     Config, Coordinator, HookedCoordinator, Hooks, Input, Job, JobResult, Output,
     editions::{load_initial_edition, reload_editions},
+    requests::MAX_BATCH_SIZE,
 };
 
-const MAX_DEFAULT_WORKER_COUNT: usize = 8;
+/// These threads only move bytes. Jobs have their own, which start on demand.
+const MAX_LINK_THREAD_COUNT: usize = 8;
 const EVENT_QUEUE_LENGTH: usize = 1024;
+/// In one message. The leader verifies them before it reads the next.
+const MAX_RESULT_COUNT: usize = 256;
 /// About half a millisecond of work: ten times the cost of waking another thread, and too little to
 /// delay the other requests.
-const JOB_CHUNK_COST: Cost = 8 * ROUND_COST;
-/// Holds a whole pool of commitments, which is a signer's largest message.
+const MAX_INLINE_COST: Cost = 8 * ROUND_COST;
+/// One batch of statements of up to 4 KiB.
+const JOB_CHUNK_COST: Cost = MAX_BATCH_SIZE as Cost * compute_cost(4 << 10);
+/// Holds 1,024 commitments, or a batch of replies.
 const MAX_SIGNER_FRAME_BYTES: usize = 128 << 10;
 
 /// A large package counts as in transfer for at least this long, since its signer must also hash it.
@@ -47,14 +56,11 @@ pub fn run(config: Config, hooks: impl Hooks<Coordinator>) -> anyhow::Result<()>
     disable_core_dumps().context("cannot disable core dumps")?;
     raise_open_file_limit().context("cannot raise the limit on open files")?;
     let _lock = lock_data_directory(&config.data_dir)?;
-    let worker_count = match config.worker_threads {
-        Some(count) => count.get(),
-        None => std::thread::available_parallelism()
-            .map_or(1, NonZeroUsize::get)
-            .min(MAX_DEFAULT_WORKER_COUNT),
-    };
+    let worker_count = (config.worker_threads)
+        .or_else(|| std::thread::available_parallelism().ok())
+        .map_or(1, NonZeroUsize::get);
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(worker_count)
+        .worker_threads(worker_count.min(MAX_LINK_THREAD_COUNT))
         .max_blocking_threads(worker_count + 1)
         .enable_all()
         .build()
@@ -133,8 +139,8 @@ async fn serve(
     let mut timer = std::pin::pin!(tokio::time::sleep_until(driver.started_at));
     loop {
         tokio::select! {
-            Some(result) = job_results.recv() => {
-                driver.machine.handle_job_result(driver.get_time(), result);
+            Some(results) = job_results.recv() => {
+                driver.machine.handle_job_results(driver.get_time(), results);
             }
             Some(event) = signer_events.recv() => driver.handle_event(Role::Signer, event),
             Some(event) = gateway_events.recv() => driver.handle_event(Role::Gateway, event),
@@ -157,8 +163,10 @@ async fn serve(
                 driver.handle_event(role, event);
             }
         }
-        while let Ok(result) = job_results.try_recv() {
-            driver.machine.handle_job_result(driver.get_time(), result);
+        while let Ok(results) = job_results.try_recv() {
+            driver
+                .machine
+                .handle_job_results(driver.get_time(), results);
         }
         driver.report_drained_links();
         driver.report_transcript_transfers();
@@ -207,7 +215,7 @@ struct Driver<H> {
     transcript_send_times: BTreeMap<PublicKey, Duration>,
     subscriber: Arc<Subscriber>,
     witness: Witness,
-    result_sender: mpsc::UnboundedSender<JobResult>,
+    result_sender: mpsc::UnboundedSender<Vec<JobResult>>,
     vm_generation: VmGeneration,
 }
 
@@ -255,22 +263,23 @@ impl<H: Hooks<Coordinator>> Driver<H> {
     }
 
     /// Sends the packages of one request in one message.
-    fn send_to_signer(
-        &self,
-        mut messages: &[(PublicKey, Rc<EncodedMessage<CoordinatorToSigner>>)],
-    ) {
-        while let Some((key, message)) = messages.first() {
-            match SignBatch::merge_messages(
-                messages.iter().map(|(_, message)| message.get_message()),
-            ) {
-                Some((batch, message_count)) => {
-                    self.links.send_message(key, &EncodedMessage::new(batch));
-                    messages = &messages[message_count..];
+    fn send_to_signer(&self, messages: &[(PublicKey, Rc<EncodedMessage<CoordinatorToSigner>>)]) {
+        for chunk in messages.chunk_by(|first, second| {
+            let batches = get_rounds(first.1.get_message()).zip(get_rounds(second.1.get_message()));
+            batches.is_some_and(|(first, second)| first.has_same_request(second))
+        }) {
+            let (key, message) = &chunk[0];
+            match get_rounds(message.get_message()).filter(|_| chunk.len() > 1) {
+                Some(first) => {
+                    let batches = chunk
+                        .iter()
+                        .filter_map(|item| get_rounds(item.1.get_message()));
+                    let rounds = batches.cloned().flat_map(RoundBatch::into_rounds);
+                    let merged =
+                        CoordinatorToSigner::SignRounds(RoundBatch::new(first.class, rounds));
+                    self.links.send_message(key, &EncodedMessage::new(merged));
                 }
-                None => {
-                    self.links.send_message(key, message);
-                    messages = &messages[1..];
-                }
+                None => self.links.send_message(key, message),
             }
         }
     }
@@ -300,11 +309,12 @@ impl<H: Hooks<Coordinator>> Driver<H> {
     }
 
     fn flush_outputs(&mut self) {
-        let mut signer_messages = Vec::new();
+        let (mut signer_messages, mut results) = (Vec::new(), None::<(PublicKey, Vec<_>)>);
         while let Some(output) = self.machine.poll_output() {
             match output {
                 Output::Signers(keys, message) => {
-                    if let CoordinatorToSigner::Sign(request) = &message
+                    if let Some(request) =
+                        get_rounds(&message).and_then(RoundBatch::get_first_round)
                         && SizeClass::from_size_bytes(request.statement.get_size_bytes())
                             == SizeClass::Large
                     {
@@ -315,7 +325,30 @@ impl<H: Hooks<Coordinator>> Driver<H> {
                     let message = Rc::new(EncodedMessage::new(message));
                     signer_messages.extend(keys.into_iter().map(|key| (key, message.clone())));
                 }
+                Output::Gateway(
+                    key,
+                    CoordinatorToGateway::Signed {
+                        request_id,
+                        signature,
+                        attempt_count,
+                        attempts,
+                    },
+                ) => {
+                    self.send_results(results.take_if(|(other_key, batch)| {
+                        *other_key != key || batch.len() == MAX_RESULT_COUNT
+                    }));
+                    results
+                        .get_or_insert((key, Vec::new()))
+                        .1
+                        .push(SignedRequest {
+                            request_id,
+                            signature,
+                            attempt_count,
+                            attempts,
+                        });
+                }
                 Output::Gateway(key, message) => {
+                    self.send_results(results.take());
                     if let CoordinatorToGateway::Transcript(_) = message {
                         let now = self.get_time();
                         self.transcript_send_times.entry(key).or_insert(now);
@@ -326,6 +359,7 @@ impl<H: Hooks<Coordinator>> Driver<H> {
                 Output::Event(_) => {}
             }
         }
+        self.send_results(results);
         if !signer_messages.is_empty() {
             // A restored copy would sign other packages under the original's round ids.
             self.vm_generation.restart_if_changed();
@@ -337,39 +371,36 @@ impl<H: Hooks<Coordinator>> Driver<H> {
         }
     }
 
+    fn send_results(&self, results: Option<(PublicKey, Vec<SignedRequest>)>) {
+        if let Some((key, results)) = results {
+            let message = EncodedMessage::new(CoordinatorToGateway::SignedBatch(results));
+            self.links.send_message(&key, &message);
+        }
+    }
+
     /// Computes on this thread until it is busy, and gives the rest to the workers in chunks.
     fn run_jobs(&mut self) {
         let mut inline_cost = 0;
-        let (mut chunk, mut chunk_cost) = (Vec::new(), 0);
-        while let Some(job) = self.machine.poll_job() {
-            let cost = job.estimate_cost();
-            if inline_cost + cost <= JOB_CHUNK_COST {
+        while let Some(jobs) = self.machine.poll_jobs(JOB_CHUNK_COST) {
+            let cost: Cost = jobs.iter().map(Job::estimate_cost).sum();
+            if inline_cost + cost <= MAX_INLINE_COST {
                 inline_cost += cost;
-                let result = job.run();
-                self.machine.handle_job_result(self.get_time(), result);
-                continue;
+                let results = Job::run_batch(jobs);
+                self.machine.handle_job_results(self.get_time(), results);
+            } else {
+                let result_sender = self.result_sender.clone();
+                // A send fails only during shutdown.
+                tokio::task::spawn_blocking(move || {
+                    result_sender.send(Job::run_batch(jobs)).is_ok()
+                });
             }
-            if chunk_cost + cost > JOB_CHUNK_COST {
-                self.spawn_jobs(std::mem::take(&mut chunk));
-                chunk_cost = 0;
-            }
-            chunk.push(job);
-            chunk_cost += cost;
         }
-        self.spawn_jobs(chunk);
     }
+}
 
-    fn spawn_jobs(&self, jobs: Vec<Job>) {
-        if jobs.is_empty() {
-            return;
-        }
-        let result_sender = self.result_sender.clone();
-        tokio::task::spawn_blocking(move || {
-            let results = Vec::from_iter(jobs.into_iter().map(Job::run));
-            // A send fails only during shutdown.
-            results
-                .into_iter()
-                .all(|result| result_sender.send(result).is_ok())
-        });
+fn get_rounds(message: &CoordinatorToSigner) -> Option<&RoundBatch> {
+    match message {
+        CoordinatorToSigner::SignRounds(batch) => Some(batch),
+        _ => None,
     }
 }

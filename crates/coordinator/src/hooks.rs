@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use frostproof_flow::Cost;
 use frostproof_node::{Actions, Hooks, StateMachine};
 use frostproof_protocol::Manifest;
 
@@ -48,8 +49,8 @@ impl<H: Hooks<Coordinator>> HookedCoordinator<H> {
         self.forward_messages(now);
     }
 
-    pub fn handle_job_result(&mut self, now: Duration, result: JobResult) {
-        self.coordinator.handle_job_result(now, result);
+    pub fn handle_job_results(&mut self, now: Duration, results: Vec<JobResult>) {
+        self.coordinator.handle_job_results(now, results);
         self.forward_messages(now);
     }
 
@@ -72,8 +73,8 @@ impl<H: Hooks<Coordinator>> HookedCoordinator<H> {
         self.actions.outputs.pop_front()
     }
 
-    pub fn poll_job(&mut self) -> Option<Job> {
-        self.coordinator.poll_job()
+    pub fn poll_jobs(&mut self, max_cost: Cost) -> Option<Vec<Job>> {
+        self.coordinator.poll_jobs(max_cost)
     }
 
     fn forward_messages(&mut self, now: Duration) {

@@ -20,6 +20,7 @@ mod member_mask;
 mod message;
 mod metrics;
 mod omissions;
+mod packages;
 mod requests;
 mod retry_budget;
 mod round;

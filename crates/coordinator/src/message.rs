@@ -27,6 +27,18 @@ pub enum Output {
     Event(Event),
 }
 
+impl Output {
+    /// Replaces a batch of rounds with one `Sign` for each, for hooks that treat them singly.
+    pub fn split_rounds(self) -> Vec<Self> {
+        let Self::Signers(keys, CoordinatorToSigner::SignRounds(batch)) = self else {
+            return vec![self];
+        };
+        let messages =
+            (batch.into_rounds().into_iter().map(Box::new)).map(CoordinatorToSigner::Sign);
+        Vec::from_iter(messages.map(|message| Self::Signers(keys.clone(), message)))
+    }
+}
+
 /// A decision or an observation, for records. It requires no action.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {

@@ -11,8 +11,9 @@ const RETRIES_PER_REQUEST: f64 = 0.1;
 /// Refills the burst within two minutes at any request rate.
 const RETRIES_PER_SECOND: f64 = 5.0;
 /// One stalled member spoils at most a window of attempts.
-const BURST_SIZE: f64 = crate::signers::MAX_REQUESTED_POOL_SIZE as f64;
+const BURST_SIZE: f64 = crate::signers::MAX_INITIAL_POOL_SIZE as f64;
 
+/// Each class has its own.
 pub struct RetryBudget(TokenBucket);
 
 impl Default for RetryBudget {
@@ -26,10 +27,7 @@ impl RetryBudget {
         self.0.add_tokens(now, RETRIES_PER_REQUEST);
     }
 
-    /// Groups with a backlog leave half of the burst to the others.
-    pub fn try_take(&mut self, now: Duration, cost: Cost, has_backlog: bool) -> bool {
-        let count = (cost / ROUND_COST) as f64;
-        (!has_backlog || self.0.has_tokens(now, BURST_SIZE / 2.0 + count))
-            && self.0.try_take(now, count)
+    pub fn try_take(&mut self, now: Duration, cost: Cost) -> bool {
+        self.0.try_take(now, (cost / ROUND_COST) as f64)
     }
 }

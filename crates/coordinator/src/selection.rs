@@ -84,7 +84,10 @@ impl Candidates {
         omitted_mask: u64,
         rng: &mut impl Rng,
     ) -> Self {
-        let (margin, threshold) = (signers.get_timeout_margin(), group.get_threshold());
+        let (margin, threshold) = (
+            signers.get_timeout_margin(request.class),
+            group.get_threshold(),
+        );
         let barred_mask = group.excluded_mask | omitted_mask;
         let failed_mask = request.since_dispatch.failed_mask | progress.overdue_mask;
         let describe_member = |(member, signer_index): (MemberIndex, usize)| {
@@ -101,7 +104,7 @@ impl Candidates {
                 .filter(|_| !has_member(barred_mask, member))?;
             let (health, has_capacity) = (
                 signer.get_health(now),
-                link.has_capacity(request.get_size_class(), has_backlog),
+                link.has_capacity(request.class, request.get_size_class(), has_backlog),
             );
             // Waiting stops the group's queue. So nothing waits for a member that makes no progress,
             // and a retry does not wait for a member that the requests behind it may not need.
@@ -124,10 +127,10 @@ impl Candidates {
             } else {
                 rng.random_range(0.0..0.5)
             };
-            let queue_time = link.get_queue_time(0);
+            let queue_time = link.get_queue_time(request.class, 0);
             // Queues move more slowly on busy machines, which the margin shows.
-            let queue_cost = (link.get_queue_allowance(0) / 2)
-                .max(margin * link.get_pending_round_count() / ROUNDS_PER_MARGIN);
+            let queue_cost = (link.get_queue_allowance(request.class, 0) / 2)
+                .max(margin * link.count_preceding_rounds(request.class) / ROUNDS_PER_MARGIN);
             let silence_class = SilenceClass::from_silence(now - link.last_message_at);
             let expected_stall_delay = (timeout.min(MAX_MEASURED_TIMEOUT))
                 .mul_f32(signers.stall_risk.get_probability(silence_class));

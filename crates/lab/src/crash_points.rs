@@ -44,7 +44,9 @@ impl Interceptor<SignerRole> for CrashPoints {
     ) {
         let name = match &message {
             Incoming::Coordinator(
-                CoordinatorToSigner::Sign(_) | CoordinatorToSigner::SignBatch(_),
+                CoordinatorToSigner::Sign(_)
+                | CoordinatorToSigner::SignBatch(_)
+                | CoordinatorToSigner::SignRounds(_),
             ) => Some("receive_package"),
             Incoming::Gateway(GatewayToSigner::Case(_)) => Some("receive_case"),
             Incoming::Gateway(GatewayToSigner::Evidence(_)) => Some("receive_evidence"),

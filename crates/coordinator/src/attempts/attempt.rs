@@ -6,10 +6,12 @@
 use std::{sync::Arc, time::Duration};
 
 use frostproof_flow::Cost;
-use frostproof_protocol::{MemberIndex, RequestId, ShareEnvelope, Signed};
+use frostproof_protocol::{MemberIndex, RequestId, ShareEnvelope, Signed, wire::TrafficClass};
 
 use crate::{
     PreparedRound,
+    attempts::LARGE_PACKAGE_COST,
+    covering::MAX_SET_COUNT,
     job::MemberEnvelope,
     member_mask::{build_mask, has_member},
     signers::{SILENCE_TIMEOUT, Signers, SilenceClass},
@@ -33,18 +35,27 @@ pub struct Slot {
     pub is_sample: bool,
     /// Set if the package is a sample of the stall risk.
     pub silence_class: Option<SilenceClass>,
+    /// The member's latency and timeout for a single request that finds no queue.
+    pub latency: Duration,
+    pub idle_timeout: Duration,
+    /// `timeout` was shortened, and holds only while the member sends no share at all.
+    pub is_straggler: bool,
 }
 
 impl Slot {
     /// Returns `timeout` with the current margin, since a burst causes its queueing only after its
     /// packages are sent. A member that keeps answering gets a further margin for each preceding
     /// round: it may share its CPU with other processes, and serve many coordinators.
-    pub fn compute_extended_timeout(&self, sent_at: Duration, signers: &Signers) -> Duration {
-        let margin = signers.get_extended_margin();
+    pub fn compute_extended_timeout(&self, attempt: &Attempt, signers: &Signers) -> Duration {
+        let share_offset = (signers[self.signer_index].get_ready_link())
+            .and_then(|link| link.last_share_at.checked_sub(attempt.sent_at));
+        if self.is_straggler && share_offset.is_none() {
+            return self.timeout;
+        }
+        let margin = signers.get_extended_margin(attempt.class);
         let min_timeout = self.base_timeout + margin;
         let max_timeout = min_timeout + margin * self.preceding_round_count;
-        (signers[self.signer_index].get_ready_link())
-            .and_then(|link| link.last_share_at.checked_sub(sent_at))
+        share_offset
             .map_or(min_timeout, |offset| {
                 (offset + SILENCE_TIMEOUT + margin).clamp(min_timeout, max_timeout)
             })
@@ -64,6 +75,7 @@ pub struct Attempt {
     pub request_id: RequestId,
     pub summary_index: usize,
     pub group_index: usize,
+    pub class: TrafficClass,
     pub cost: Cost,
     /// In ascending member index.
     pub slots: Vec<Slot>,
@@ -83,6 +95,8 @@ pub struct Attempt {
     /// A share has been found invalid, or was skipped as a known cheater's.
     pub has_culprit: bool,
     pub has_recorded_stalls: bool,
+    /// The deadline of its timer, which may be earlier than [`Self::get_deadline`].
+    pub timer_deadline: Option<Duration>,
     pub envelopes: Vec<MemberEnvelope>,
 }
 
@@ -129,6 +143,27 @@ impl Attempt {
         )
     }
 
+    /// A package of a release is allowed the time for a long queue, so a paused member would delay the
+    /// release by as much. Once `member` leaves only a few others pending, these get as much time beyond
+    /// their latencies as it has needed.
+    pub fn shorten_timeouts(&mut self, now: Duration, member: MemberIndex) {
+        let other_mask = self.pending_mask & !(1 << member);
+        if self.class != TrafficClass::Release
+            || self.cost > LARGE_PACKAGE_COST
+            || other_mask.count_ones() as usize >= MAX_SET_COUNT
+        {
+            return;
+        }
+        let delay = (now - self.sent_at).saturating_sub(self.get_slot(member).latency);
+        for slot in &mut self.slots {
+            if has_member(other_mask & !self.late_mask, slot.member)
+                && (slot.is_straggler || slot.idle_timeout + delay < slot.timeout)
+            {
+                (slot.timeout, slot.is_straggler) = (slot.idle_timeout + delay, true);
+            }
+        }
+    }
+
     /// Returns false for an envelope of another package or member, which counts as silence (B4).
     pub fn try_add_envelope(
         &mut self,
@@ -152,12 +187,15 @@ impl Attempt {
     pub(super) fn get_deadline(&self) -> Option<Duration> {
         self.prepared.as_ref()?;
         let iter_timeouts = |mask| self.iter_slots(mask).map(|slot| slot.timeout);
+        if let Some(timeout) = iter_timeouts(self.get_awaited_mask()).min() {
+            return Some(self.sent_at + timeout);
+        }
+        let max_timeout = iter_timeouts(u64::MAX).max()?;
         let extension = match self.has_recorded_stalls {
             false => SILENCE_TIMEOUT,
             true if self.pending_mask == 0 => return None,
             true => EXPIRY_TIME,
         };
-        let timeout = iter_timeouts(self.get_awaited_mask()).min();
-        Some(self.sent_at + timeout.or_else(|| Some(iter_timeouts(u64::MAX).max()? + extension))?)
+        Some(self.sent_at + max_timeout + extension)
     }
 }

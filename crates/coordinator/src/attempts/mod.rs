@@ -9,7 +9,7 @@ use std::{
 };
 
 use frostproof_flow::{Cost, Timers, compute_cost};
-use frostproof_protocol::{RequestId, RoundId};
+use frostproof_protocol::{MemberIndex, RequestId, RoundId};
 
 pub use self::attempt::{Aggregation, Attempt, Slot};
 use crate::{covering::MAX_SET_COUNT, member_mask::has_member};
@@ -115,7 +115,7 @@ impl Attempts {
 
     /// An attempt that has expired members becomes inactive.
     pub fn remove(&mut self, round_counter: u64) {
-        let attempt = self
+        let mut attempt = self
             .attempts
             .remove(&round_counter)
             .expect("the attempt is retained");
@@ -126,7 +126,9 @@ impl Attempts {
         assert!((self.by_request_id).remove(&(attempt.request_id, round_counter)));
         self.total_cost -= attempt.cost;
         assert_eq!(self.attempts.is_empty(), self.total_cost == 0);
-        self.timers.cancel(round_counter);
+        if attempt.timer_deadline.take().is_some() {
+            self.timers.cancel(round_counter);
+        }
         if attempt.expired_mask != 0 {
             self.inactive_cost += attempt.cost;
             self.inactive_attempts.insert(round_counter, attempt);
@@ -180,6 +182,25 @@ impl Attempts {
             .fold(0, |mask, attempt| {
                 mask | attempt.pending_mask | attempt.expired_mask
             })
+    }
+
+    /// An exclusion waits for each member of its proof's round, for seconds if one is silent (P6). So if
+    /// that round has such a member, returns the timeout of another attempt of its request that has
+    /// `culprit` and no late member. A cheater that persists spoils that attempt too.
+    pub fn find_better_proof_deadline(
+        &self,
+        round_counter: u64,
+        culprit: MemberIndex,
+    ) -> Option<Duration> {
+        let attempt = (self.attempts.get(&round_counter)).filter(|item| item.pending_mask != 0)?;
+        self.iter_round_counters(attempt.request_serial)
+            .map(|counter| &self[counter])
+            .filter(|other| {
+                other.pending_mask & other.late_mask == 0
+                    && has_member(other.pending_mask | other.unchecked_mask, culprit)
+            })
+            .flat_map(|other| other.slots.iter().map(|slot| other.sent_at + slot.timeout))
+            .max()
     }
 
     pub fn compute_progress(&self, request_serial: u64, request_id: RequestId) -> Progress {
@@ -258,10 +279,16 @@ impl Attempts {
         .map(|(round_counter, _)| round_counter)
     }
 
-    /// Call it after the attempt was sent, and after each reply or timeout.
+    /// Call it after the attempt was sent, and after each reply or timeout. A reply usually postpones
+    /// the deadline, which leaves the timer as it is.
     pub fn update_timer(&mut self, round_counter: u64) {
-        self.timers
-            .set_or_cancel(round_counter, self[round_counter].get_deadline());
+        let attempt = (self.attempts.get_mut(&round_counter)).expect("the attempt is retained");
+        if let Some(deadline) = attempt.get_deadline()
+            && attempt.timer_deadline.is_none_or(|time| deadline < time)
+        {
+            attempt.timer_deadline = Some(deadline);
+            self.timers.set(round_counter, deadline);
+        }
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
@@ -271,10 +298,19 @@ impl Attempts {
     /// Returns an attempt whose deadline has passed. A timer that fires late shows that the
     /// coordinator itself was not running, so the replies in its sockets get `margin` to be read.
     pub fn pop_expired(&mut self, now: Duration, margin: Duration) -> Option<u64> {
-        let deadline = self.timers.get_next_deadline()?;
-        if deadline > self.resume_at && now > deadline + margin / 2 {
-            self.resume_at = now + margin;
+        while now >= self.resume_at {
+            let timer_deadline = self.timers.get_next_deadline()?;
+            let round_counter = self.timers.pop_expired(now)?;
+            self[round_counter].timer_deadline = None;
+            let deadline = self[round_counter].get_deadline();
+            if deadline.is_some_and(|time| time <= now) {
+                if timer_deadline <= self.resume_at || now <= timer_deadline + margin / 2 {
+                    return Some(round_counter);
+                }
+                self.resume_at = now + margin;
+            }
+            self.update_timer(round_counter);
         }
-        (now >= self.resume_at).then(|| self.timers.pop_expired(now))?
+        None
     }
 }

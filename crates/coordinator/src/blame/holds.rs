@@ -11,47 +11,69 @@ const FURTHER_ATTEMPT_COUNT: u32 = 2;
 /// would add nothing.
 pub(super) const HOLD_TIME: Duration = Duration::from_secs(1);
 
+struct Hold {
+    request_id: RequestId,
+    /// The attempts that the request may still start.
+    remaining_count: u32,
+    /// The ids of the cases that the leader may open for this transcript.
+    case_ids: Vec<Hash>,
+}
+
 /// A hold's id is the package hash of an unacknowledged transcript, or the id of an open case.
 #[derive(Default)]
 pub struct Holds {
-    /// The request, and the attempts that it may still start.
-    holds: BTreeMap<Hash, (RequestId, u32)>,
+    holds: BTreeMap<Hash, Hold>,
     timers: Timers<Hash>,
 }
 
 impl Holds {
+    /// For an invalid share that this coordinator has observed. `case_id` is the hash of its proof.
+    pub fn add_observation(
+        &mut self,
+        now: Duration,
+        package_hash: Hash,
+        case_id: Hash,
+        request_id: RequestId,
+    ) {
+        let hold = self.holds.entry(package_hash).or_insert(Hold {
+            request_id,
+            remaining_count: FURTHER_ATTEMPT_COUNT,
+            case_ids: Vec::new(),
+        });
+        hold.case_ids.push(case_id);
+        // Each cheater of a round gets the whole time.
+        self.timers.set(package_hash, now + HOLD_TIME);
+    }
+
     /// The further attempts belong to the coordinator that observed the share.
-    pub fn add_hold(&mut self, now: Duration, id: Hash, request_id: RequestId, is_observer: bool) {
-        self.holds
-            .entry(id)
-            .or_insert((request_id, FURTHER_ATTEMPT_COUNT * u32::from(is_observer)));
-        match is_observer {
-            // Each cheater of a round gets the whole time.
-            true => self.timers.set(id, now + HOLD_TIME),
-            false => self.timers.advance(id, now + HOLD_TIME),
-        }
+    pub fn add_case(&mut self, now: Duration, case_id: Hash, request_id: RequestId) {
+        let observation = (self.holds.values()).find(|hold| hold.case_ids.contains(&case_id));
+        let remaining_count = observation.map_or(0, |hold| hold.remaining_count);
+        self.holds.entry(case_id).or_insert(Hold {
+            request_id,
+            remaining_count,
+            case_ids: Vec::new(),
+        });
+        self.timers.advance(case_id, now + HOLD_TIME);
     }
 
     pub fn remove_hold(&mut self, id: Hash) -> Option<RequestId> {
         self.timers.cancel(id);
-        Some(self.holds.remove(&id)?.0)
+        Some(self.holds.remove(&id)?.request_id)
     }
 
     /// Returns `None` if the request has no hold.
     pub fn get_remaining_attempt_count(&self, request_id: RequestId) -> Option<u32> {
-        self.holds
-            .values()
-            .filter(|hold| hold.0 == request_id)
-            .map(|hold| hold.1)
+        (self.holds.values())
+            .filter(|hold| hold.request_id == request_id)
+            .map(|hold| hold.remaining_count)
             .min()
     }
 
     pub fn record_attempt(&mut self, request_id: RequestId) {
-        for hold in self.holds.values_mut().filter(|hold| hold.0 == request_id) {
-            hold.1 = hold
-                .1
-                .checked_sub(1)
-                .expect("a held request starts no attempt");
+        for hold in (self.holds.values_mut()).filter(|hold| hold.request_id == request_id) {
+            hold.remaining_count =
+                (hold.remaining_count.checked_sub(1)).expect("a held request starts no attempt");
         }
     }
 
@@ -74,7 +96,10 @@ mod tests {
         for (is_observer, expected) in [(true, later + HOLD_TIME), (false, HOLD_TIME)] {
             let mut holds = Holds::default();
             for now in [Duration::ZERO, later] {
-                holds.add_hold(now, id, RequestId([2; 16]), is_observer);
+                match is_observer {
+                    true => holds.add_observation(now, id, Hash([3; 32]), RequestId([2; 16])),
+                    false => holds.add_case(now, id, RequestId([2; 16])),
+                }
             }
             assert_eq!(holds.get_next_timeout(), Some(expected));
         }

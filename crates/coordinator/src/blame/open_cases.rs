@@ -111,6 +111,10 @@ impl OpenCases {
         expired_ids.into_iter().for_each(|id| self.remove_case(id));
     }
 
+    pub fn has_case(&self, group_index: usize) -> bool {
+        self.groups.contains_key(&group_index)
+    }
+
     /// Returns the members that may not join the next attempt of the request.
     pub fn compute_omitted_mask(
         &self,

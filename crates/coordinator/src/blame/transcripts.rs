@@ -3,9 +3,9 @@
 use std::{collections::HashMap, time::Duration};
 
 use frostproof_flow::{Cost, FairQueue, SizeClass, Timers, compute_cost};
-use frostproof_protocol::{Hash, Identifier, MemberIndex, ShareEnvelope, Signed, Transcript};
+use frostproof_protocol::{Hash, Identifier, MemberIndex, Transcript};
 
-use crate::{PreparedRound, blame::holds::HOLD_TIME, member_mask::build_mask};
+use crate::{PreparedRound, blame::holds::HOLD_TIME, job::MemberEnvelope, member_mask::build_mask};
 
 /// By size class, so that a small report never waits for large ones. With one more transcript of the
 /// largest size, both fit the send queue of a link.
@@ -15,14 +15,16 @@ const WINDOWS: [Cost; 2] = [8 << 20, 16 << 20];
 pub struct Transcripts {
     /// By package hash.
     transcripts: HashMap<Hash, Transcript>,
-    /// Package hashes by size class and descriptor hash. Each transcript is either here or in `in_flight`.
+    /// Package hashes by size class and descriptor hash. Each transcript is here, in `deferred` or in
+    /// `in_flight`.
     queues: [FairQueue<Hash, Hash>; 2],
+    deferred: Timers<Hash>,
     in_flight: Timers<Hash>,
     in_flight_costs: [Cost; 2],
     /// No large transcript times out before this, since a copy would only queue behind the original.
     min_large_deadline: Duration,
-    /// By descriptor hash and member index.
-    recent_reports: Timers<(Hash, MemberIndex)>,
+    /// By descriptor hash, member index, and whether the report is deferred.
+    recent_reports: Timers<(Hash, MemberIndex, bool)>,
     /// By descriptor hash: each transcript's package hash, with each member that it reports.
     reported_members: HashMap<Hash, Vec<(Hash, MemberIndex)>>,
 }
@@ -36,19 +38,32 @@ fn get_class_index(transcript: &Transcript) -> usize {
 }
 
 impl Transcripts {
-    pub fn is_recently_reported(&self, descriptor_hash: Hash, member: MemberIndex) -> bool {
-        self.recent_reports.contains(&(descriptor_hash, member))
+    /// A deferred report counts only against a proof that has a late member too.
+    pub fn is_recently_reported(
+        &self,
+        descriptor_hash: Hash,
+        member: MemberIndex,
+        has_late_member: bool,
+    ) -> bool {
+        ([false, has_late_member].into_iter()).any(|is_deferred| {
+            (self.recent_reports).contains(&(descriptor_hash, member, is_deferred))
+        })
     }
 
+    /// The transcript is not sent before `deferred_until`.
     pub fn add_envelope(
         &mut self,
         now: Duration,
         prepared: &PreparedRound,
-        member: MemberIndex,
-        envelope: Signed<ShareEnvelope>,
+        (member, envelope): MemberEnvelope,
+        deferred_until: Option<Duration>,
     ) {
-        self.recent_reports
-            .set((prepared.package.descriptor_hash, member), now + HOLD_TIME);
+        let report = (
+            prepared.package.descriptor_hash,
+            member,
+            deferred_until.is_some(),
+        );
+        self.recent_reports.set(report, now + HOLD_TIME);
         (self
             .reported_members
             .entry(prepared.package.descriptor_hash))
@@ -58,11 +73,19 @@ impl Transcripts {
         let envelopes = earlier
             .into_iter()
             .flat_map(|transcript| transcript.envelopes);
-        self.queue_transcript(Transcript {
+        let transcript = Transcript {
             header: prepared.header,
             package: prepared.package.clone(),
             envelopes: envelopes.chain([envelope]).collect(),
-        });
+        };
+        match deferred_until {
+            Some(deadline) => {
+                self.deferred
+                    .set(prepared.header.body.package_hash, deadline);
+                (self.transcripts).insert(prepared.header.body.package_hash, transcript);
+            }
+            None => self.queue_transcript(transcript),
+        }
     }
 
     /// P4: returns the group's members whose reports are unacknowledged. The leader may have no case
@@ -131,12 +154,17 @@ impl Transcripts {
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
         (self.in_flight.get_next_deadline().into_iter())
+            .chain(self.deferred.get_next_deadline())
             .chain(self.recent_reports.get_next_deadline())
             .min()
     }
 
     pub fn handle_timeout(&mut self, now: Duration) {
         while self.recent_reports.pop_expired(now).is_some() {}
+        while let Some(package_hash) = self.deferred.pop_expired(now) {
+            let transcript = self.transcripts.remove(&package_hash);
+            self.queue_transcript(transcript.expect("a timer has its transcript"));
+        }
         self.requeue_in_flight(now);
     }
 
@@ -175,7 +203,9 @@ impl Transcripts {
 
     fn remove_transcript(&mut self, package_hash: Hash) -> Option<Transcript> {
         let transcript = self.transcripts.remove(&package_hash)?;
-        if self.in_flight.contains(&package_hash) {
+        if self.deferred.contains(&package_hash) {
+            self.deferred.cancel(package_hash);
+        } else if self.in_flight.contains(&package_hash) {
             self.in_flight.cancel(package_hash);
             self.in_flight_costs[get_class_index(&transcript)] -= get_cost(&transcript);
         } else {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use frostproof_flow::Cost;
+use frostproof_protocol::wire::TrafficClass;
 
 use super::Coordinator;
 use crate::{
@@ -13,6 +14,9 @@ use crate::{
     job::Work,
     member_mask::{build_mask, has_member, iter_members},
 };
+
+/// The longest that a proof waits for a better one.
+const MAX_REPORT_DELAY: Duration = Duration::from_millis(500);
 
 impl Coordinator {
     /// A known suspect most likely explains an invalid signature, so the request retries without it
@@ -92,7 +96,7 @@ impl Coordinator {
             suspect_mask,
             is_sum_invalid: attempt.aggregation == Aggregation::Failed && !attempt.has_culprit,
         });
-        self.jobs.push_back(Job {
+        self.jobs[TrafficClass::Single as usize].push_back(Job {
             round_counter,
             work,
         });
@@ -164,10 +168,13 @@ impl Coordinator {
             let package_hash = prepared.header.body.package_hash;
             self.metrics.invalid_shares.inc();
             self.signers.mark_cheater(group.get_signer_index(member));
-            self.transcripts
-                .add_envelope(now, prepared, member, envelope);
-            self.holds
-                .add_hold(now, package_hash, package.request_id, true);
+            let margin = self.signers.get_timeout_margin(TrafficClass::Single);
+            let deferred_until = (self.attempts)
+                .find_better_proof_deadline(package.round_id.counter, member)
+                .map(|deadline| (deadline.max(now) + margin).min(now + MAX_REPORT_DELAY));
+            (self.transcripts).add_envelope(now, prepared, (member, envelope), deferred_until);
+            let case_id = conviction.0.get_proof_hash();
+            (self.holds).add_observation(now, package_hash, case_id, package.request_id);
             self.outputs
                 .push_back(Output::Event(Event::InvalidShareObserved {
                     request_id: package.request_id,
@@ -194,9 +201,11 @@ impl Coordinator {
         let group = &self.groups[attempt.group_index];
         build_mask(iter_members(attempt.unchecked_mask).filter(|member| {
             has_member(group.excluded_mask, *member)
-                || self
-                    .transcripts
-                    .is_recently_reported(group.group.descriptor_hash, *member)
+                || self.transcripts.is_recently_reported(
+                    group.group.descriptor_hash,
+                    *member,
+                    attempt.pending_mask != 0,
+                )
         }))
     }
 }

@@ -15,8 +15,9 @@ impl Coordinator {
         let attempt = &mut self.attempts[round_counter];
         let mask = std::mem::take(&mut attempt.pending_mask);
         attempt.expired_mask |= mask;
+        let attempt = &self.attempts[round_counter];
         for slot in attempt.iter_slots(mask) {
-            (self.signers).release_round(slot.signer_index, round_counter, attempt.cost);
+            (self.signers).release_round(slot.signer_index, round_counter, attempt);
             let link = self.signers[slot.signer_index].get_link_mut();
             link.expired_rounds.insert(round_counter, attempt.cost);
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use frostproof_protocol::{
     Hash, PublicKey,
-    wire::{CoordinatorToGateway, Dispatch, GatewayToCoordinator},
+    wire::{CoordinatorToGateway, DispatchBatch, GatewayToCoordinator, TrafficClass},
 };
 
 use super::Coordinator;
@@ -38,12 +38,8 @@ impl Coordinator {
                 }
             }
             _ if self.gateways.get_leader() != Some(key) => {}
-            GatewayToCoordinator::Dispatch(dispatch) => self.handle_dispatch(now, *dispatch),
-            GatewayToCoordinator::DispatchBatch(batch) => {
-                for dispatch in batch.into_dispatches() {
-                    self.handle_dispatch(now, dispatch);
-                }
-            }
+            GatewayToCoordinator::Dispatch(dispatch) => self.handle_batch(now, (*dispatch).into()),
+            GatewayToCoordinator::DispatchBatch(batch) => self.handle_batch(now, batch),
             GatewayToCoordinator::Cancel { request_id } => {
                 if let Some(serial) = self.requests.find_serial(&request_id) {
                     self.requests.cancel(serial, &self.attempts);
@@ -62,7 +58,7 @@ impl Coordinator {
                     self.signers.mark_cheater(signer_index);
                     self.open_cases.add_case(now, case_id, group_index, accused);
                 }
-                self.holds.add_hold(now, case_id, request_id, false);
+                self.holds.add_case(now, case_id, request_id);
                 let boot_id = self.identity.boot_id;
                 (self.outputs).push_back(Output::Event(Event::CaseAnnounced { boot_id, case_id }));
             }
@@ -105,21 +101,23 @@ impl Coordinator {
         }
     }
 
-    fn handle_dispatch(&mut self, now: Duration, dispatch: Dispatch) {
-        self.omissions.handle_dispatch(&dispatch.descriptor_hash);
-        if self.requests.try_repeat(&dispatch) || self.gateways.resend_result(&dispatch) {
-            return;
+    fn handle_batch(&mut self, now: Duration, batch: DispatchBatch) {
+        self.omissions.handle_dispatch(&batch.descriptor_hash);
+        let (group_index, class) = (self.groups.find_index(&batch.descriptor_hash), batch.class);
+        let group_index = group_index.filter(|_| !self.identity.is_banned);
+        for dispatch in batch.into_dispatches() {
+            let request_id = dispatch.request_id;
+            let is_accepted = self.requests.try_repeat(&dispatch)
+                || self.gateways.resend_result(&dispatch)
+                || group_index
+                    .is_some_and(|index| self.requests.try_insert(now, dispatch, index, class));
+            if !is_accepted {
+                self.metrics.unable_requests.inc();
+                (self.gateways).send_to_leader(CoordinatorToGateway::Unable { request_id });
+            }
         }
-        let request_id = dispatch.request_id;
-        if let Some(group_index) = self.groups.find_index(&dispatch.descriptor_hash)
-            && !self.identity.is_banned
-            && self.requests.try_insert(now, dispatch, group_index)
-        {
+        if let Some(group_index) = group_index {
             self.refill_pools(now, group_index);
-        } else {
-            self.metrics.unable_requests.inc();
-            self.gateways
-                .send_to_leader(CoordinatorToGateway::Unable { request_id });
         }
     }
 
@@ -163,7 +161,7 @@ impl Coordinator {
             .set(signers.get_queueing_delay().as_micros() as i64);
         metrics
             .timeout_margin_microseconds
-            .set(signers.get_timeout_margin().as_micros() as i64);
+            .set(signers.get_timeout_margin(TrafficClass::Single).as_micros() as i64);
         if gateways.is_report_due(now) {
             // A signer that stays silent frees its part of the uplink without any event.
             requests.enqueue_deferred();

@@ -12,8 +12,11 @@ mod scheduler;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use frostproof_flow::Cost;
 use frostproof_frost::MessageSigner;
-use frostproof_protocol::{BootId, Manifest, PublicKey, Role, SigningKey, get_public_key};
+use frostproof_protocol::{
+    BootId, Manifest, PublicKey, Role, SigningKey, get_public_key, wire::TrafficClass,
+};
 use rand::{Rng, RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
 use crate::{
@@ -25,6 +28,7 @@ use crate::{
     groups::Groups,
     job::Outcome,
     omissions::Omissions,
+    packages::Packages,
     requests::Requests,
     retry_budget::RetryBudget,
     signers::Signers,
@@ -39,7 +43,7 @@ struct Identity {
 }
 
 /// The driver's contract: `now` never decreases. After any `handle_*` call, run every job from
-/// [`Self::poll_job`], deliver every output from [`Self::poll_output`] in order, and call
+/// [`Self::poll_jobs`], deliver every output from [`Self::poll_output`] in order, and call
 /// [`Self::handle_timeout`] at [`Self::get_next_timeout`]. Jobs may finish in any order.
 pub struct Coordinator {
     identity: Identity,
@@ -53,15 +57,17 @@ pub struct Coordinator {
     requests: Requests,
     attempts: Attempts,
     covering: Covering,
-    retry_budget: RetryBudget,
+    /// By class, like `jobs` and `preparing_costs`.
+    retry_budgets: [RetryBudget; 3],
     checks: CheckQueue,
     transcripts: Transcripts,
     holds: Holds,
     open_cases: OpenCases,
     omissions: Omissions,
 
-    jobs: VecDeque<Job>,
-    preparing_count: usize,
+    jobs: [VecDeque<Job>; 3],
+    preparing_costs: [Cost; 3],
+    packages: Packages,
     outputs: VecDeque<Output>,
 }
 
@@ -89,15 +95,16 @@ impl Coordinator {
             requests: Requests::new(config.get_credit()),
             attempts: Attempts::default(),
             covering: Covering::new(&config),
-            retry_budget: RetryBudget::default(),
+            retry_budgets: Default::default(),
             signers: Signers::new(config, StdRng::from_rng(rng)),
             checks: CheckQueue::default(),
             transcripts: Transcripts::default(),
             holds: Holds::default(),
             open_cases: OpenCases::default(),
             omissions: Omissions::default(),
-            jobs: VecDeque::new(),
-            preparing_count: 0,
+            jobs: Default::default(),
+            preparing_costs: [0; 3],
+            packages: Packages::default(),
             outputs: VecDeque::new(),
         };
         coordinator.handle_manifest(Duration::ZERO, manifest);
@@ -158,21 +165,25 @@ impl Coordinator {
         self.start_blame_work(now);
     }
 
-    pub fn handle_job_result(&mut self, now: Duration, result: JobResult) {
-        let round_counter = result.round_counter;
-        match result.outcome {
-            Outcome::Prepared(prepared) => self.handle_prepared_round(now, round_counter, prepared),
-            Outcome::Aggregated(signature) => self.handle_aggregate(now, round_counter, signature),
-            Outcome::SharesChecked(findings) => self.handle_findings(now, round_counter, findings),
+    pub fn handle_job_results(
+        &mut self,
+        now: Duration,
+        results: impl IntoIterator<Item = JobResult>,
+    ) {
+        for result in results {
+            let counter = result.round_counter;
+            match result.outcome {
+                Outcome::Prepared(prepared) => self.handle_prepared_round(now, counter, prepared),
+                Outcome::Aggregated(signature) => self.handle_aggregate(now, counter, signature),
+                Outcome::SharesChecked(findings) => self.handle_findings(now, counter, findings),
+            }
         }
         self.start_blame_work(now);
     }
 
     pub fn handle_timeout(&mut self, now: Duration) {
-        while let Some(round_counter) = self
-            .attempts
-            .pop_expired(now, self.signers.get_timeout_margin())
-        {
+        let margin = self.signers.get_timeout_margin(TrafficClass::Single);
+        while let Some(round_counter) = self.attempts.pop_expired(now, margin) {
             self.handle_attempt_timeout(now, round_counter);
         }
         while let Some(id) = self.holds.pop_expired(now) {
@@ -215,12 +226,22 @@ impl Coordinator {
 
     pub fn poll_output(&mut self) -> Option<Output> {
         (self.outputs.pop_front())
+            .or_else(|| self.packages.poll_output())
             .or_else(|| self.gateways.poll_output())
             .or_else(|| self.signers.poll_output())
     }
 
-    pub fn poll_job(&mut self) -> Option<Job> {
-        self.jobs.pop_front()
+    /// Returns jobs of the most urgent class that has any, which cost at most `max_cost` together
+    /// unless there is only one.
+    pub fn poll_jobs(&mut self, max_cost: Cost) -> Option<Vec<Job>> {
+        let jobs = self.jobs.iter_mut().find(|jobs| !jobs.is_empty())?;
+        let mut cost = 0;
+        let fitting_jobs = jobs.iter().take_while(|job| {
+            cost += job.estimate_cost();
+            cost <= max_cost
+        });
+        let job_count = fitting_jobs.count().max(1);
+        Some(jobs.drain(..job_count).collect())
     }
 
     fn start_blame_work(&mut self, now: Duration) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use frostproof_protocol::{
     MemberIndex, PublicKey, Signature,
-    wire::{CoordinatorToGateway, RoundOutcome, SignerToCoordinator},
+    wire::{CoordinatorToGateway, RoundOutcome, RoundReply, SignerToCoordinator},
 };
 
 use super::Coordinator;
@@ -54,21 +54,23 @@ impl Coordinator {
                 outcome,
                 replacement,
             } => {
-                if let Some(commitment) = replacement {
-                    self.signers[signer_index]
-                        .get_link_mut()
-                        .pool
-                        .add_commitment(commitment);
-                }
-                self.handle_reply(now, signer_index, round_counter, outcome)
+                let reply = RoundReply {
+                    round_counter,
+                    outcome,
+                    replacement,
+                };
+                self.handle_reply(now, signer_index, reply)
                     .is_none()
                     .then_some(0)
             }
             SignerToCoordinator::Replies(replies) => {
-                for reply in replies {
-                    self.handle_signer_message(now, signer_index, reply.into());
-                }
-                None
+                self.signers[signer_index].get_link_mut().is_upgraded = true;
+                let is_empty = replies.is_empty();
+                let unsolicited_count = (replies.into_iter())
+                    .map(|reply| self.handle_reply(now, signer_index, reply))
+                    .filter(Option::is_none)
+                    .count();
+                (is_empty || unsolicited_count > 0).then_some(unsolicited_count << 10)
             }
             SignerToCoordinator::DeclineStatus(status) => self
                 .relay_decline_status(signer_index, status)
@@ -116,9 +118,13 @@ impl Coordinator {
         &mut self,
         now: Duration,
         signer_index: usize,
-        round_counter: u64,
-        outcome: RoundOutcome,
+        reply: RoundReply,
     ) -> Option<()> {
+        let (round_counter, outcome) = (reply.round_counter, reply.outcome);
+        if let Some(commitment) = reply.replacement {
+            let link = self.signers[signer_index].get_link_mut();
+            link.pool.add_commitment(commitment);
+        }
         if self
             .settle_expired_round(now, signer_index, round_counter, Some(&outcome))
             .is_some()
@@ -135,7 +141,6 @@ impl Coordinator {
         signer.refund_message(now);
         let failure = match outcome {
             RoundOutcome::Share(envelope) if attempt.try_add_envelope(member, envelope) => {
-                signer.get_link_mut().last_share_at = now;
                 let is_late = has_member(attempt.late_mask, member);
                 if is_late {
                     self.signers.record_late_share(now, signer_index);
@@ -143,8 +148,8 @@ impl Coordinator {
                 if attempt.cost > LARGE_PACKAGE_COST {
                     self.signers.record_large_share(now, signer_index, is_late);
                 }
-                self.signers
-                    .record_share_latency(now, attempt.sent_at, attempt.get_slot(member));
+                (self.signers).record_share(now, attempt, attempt.get_slot(member));
+                attempt.shorten_timeouts(now, member);
                 if let Some(request) = request {
                     request.record_share(attempt.summary_index, member);
                 }
@@ -177,10 +182,12 @@ impl Coordinator {
         }
         for member in iter_members(timed_out_mask) {
             let attempt = &mut self.attempts[round_counter];
+            let timeout =
+                (attempt.get_slot(member)).compute_extended_timeout(attempt, &self.signers);
             let (sent_at, slot) = (attempt.sent_at, attempt.get_slot_mut(member));
             let signer_index = slot.signer_index;
-            slot.timeout = slot.compute_extended_timeout(sent_at, &self.signers);
-            if now < sent_at + slot.timeout {
+            slot.timeout = timeout;
+            if now < sent_at + timeout {
                 self.attempts.update_timer(round_counter);
                 continue;
             }
@@ -222,7 +229,7 @@ impl Coordinator {
         self.signers.release_round(
             attempt.get_slot(member).signer_index,
             round_counter,
-            attempt.cost,
+            attempt,
         );
         if let Some(failure) = failure {
             self.fail_member(now, round_counter, member, failure);
@@ -287,7 +294,7 @@ impl Coordinator {
                 .iter()
                 .map(|(_, envelope)| envelope.body.share.0);
             let work = Work::Aggregate(prepared.clone(), shares.collect());
-            self.jobs.push_back(Job {
+            self.jobs[attempt.class as usize].push_back(Job {
                 round_counter,
                 work,
             });
@@ -358,7 +365,7 @@ impl Coordinator {
         (self.open_cases).remove_selections(attempt.group_index, round_counter, cleared_mask);
         for slot in attempt.iter_slots(attempt.pending_mask) {
             self.signers
-                .release_round(slot.signer_index, round_counter, attempt.cost);
+                .release_round(slot.signer_index, round_counter, attempt);
         }
         if attempt.cost > LARGE_PACKAGE_COST {
             self.requests.enqueue_deferred();

@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use frostproof_flow::{Cost, SizeClass};
-use frostproof_protocol::{Priority, RoundId, wire::CoordinatorToSigner};
+use frostproof_flow::{Cost, ROUND_COST, SizeClass};
+use frostproof_protocol::{Priority, RoundId, wire::TrafficClass};
 
 use super::Coordinator;
 use crate::{
@@ -13,13 +13,14 @@ use crate::{
     failure::Failure,
     job::Work,
     member_mask::{build_mask, has_member, iter_members},
+    requests::MAX_BATCH_SIZE,
     selection::{Candidate, Candidates, Health, Rank},
-    signers::{MAX_MEASURED_TIMEOUT, SILENCE_TIMEOUT, estimate_service_time},
+    signers::{MAX_MEASURED_TIMEOUT, RESERVE_SIZE, SILENCE_TIMEOUT, estimate_service_time},
 };
 
-/// Enough to keep all worker threads busy. Further requests wait in the fair queue, and not in the
-/// thread pool.
-const MAX_PREPARING_COUNT: usize = 64;
+/// For each class, and enough to keep the worker threads busy. Further requests wait in the fair queue,
+/// and not in the thread pool.
+const MAX_PREPARING_COST: Cost = 16 * MAX_BATCH_SIZE as Cost * ROUND_COST;
 /// About a second of a gigabit uplink. More large packages at once would only all finish later.
 /// An attempt of any size may start while three quarters of it are free.
 const MAX_TRANSFER_COST: Cost = 128 << 20;
@@ -32,29 +33,49 @@ enum Wait {
 
 impl Coordinator {
     pub(super) fn can_start_attempt(&self) -> bool {
-        self.preparing_count < MAX_PREPARING_COUNT && self.requests.has_next()
+        TrafficClass::ALL.into_iter().any(|class| {
+            self.preparing_costs[class as usize] < MAX_PREPARING_COST
+                && self.requests.has_next(class)
+        })
     }
 
+    /// Serves the groups that are ready, and then the waiting ones for as long as they use the capacity.
     pub(super) fn start_attempts(&mut self, now: Duration) {
-        while self.can_start_attempt()
-            && let Some(serial) = self.requests.peek_next()
+        self.serve_queues(now);
+        while let Some((group_index, signer_index)) = self.signers.pop_waiter() {
+            self.requests.resume_group(group_index);
+            let (attempt_count, has_request) = (self.attempts.len(), self.can_start_attempt());
+            self.serve_queues(now);
+            if !has_request || self.attempts.len() > attempt_count {
+                self.signers.offer_capacity(signer_index);
+            }
+        }
+    }
+
+    fn serve_queues(&mut self, now: Duration) {
+        while let Some(class) = (self.requests)
+            .select_class(|class| self.preparing_costs[class as usize] < MAX_PREPARING_COST)
+            && let Some(serial) = self.requests.peek_next(class)
         {
             if self.is_declined_by_policy(serial, 0) {
                 self.requests[serial].remove_old_policy_declines(now);
             }
             match self.serve_request(now, serial) {
-                Ok(()) => {
-                    self.requests.pop_next();
+                Ok(selection) => {
+                    self.requests.pop_next(class);
                     self.report_policy_declines(serial);
+                    if let Some((candidates, mask)) = selection {
+                        self.extend_batch(now, serial, &candidates, mask);
+                    }
                 }
-                Err(Wait::Uplink) => self.requests.defer_next(),
+                Err(Wait::Uplink) => self.requests.defer_next(class),
                 Err(Wait::Members(awaited_mask)) => {
                     self.requests.pause_group(serial);
                     let group_index = self.requests[serial].group_index;
                     for member in iter_members(awaited_mask) {
                         let signer_index = self.groups[group_index].get_signer_index(member);
                         self.signers
-                            .wait_for_capacity(now, signer_index, group_index);
+                            .wait_for_capacity(now, signer_index, class, group_index);
                     }
                 }
             }
@@ -62,20 +83,24 @@ impl Coordinator {
     }
 
     /// Starts an attempt, unless the request waits for an attempt, a check, a hold or a backoff,
-    /// each of which queues it again.
-    fn serve_request(&mut self, now: Duration, serial: u64) -> Result<(), Wait> {
+    /// each of which queues it again. Returns the selection, if other requests may share it.
+    fn serve_request(
+        &mut self,
+        now: Duration,
+        serial: u64,
+    ) -> Result<Option<(Candidates, u64)>, Wait> {
         let request_id = self.requests[serial].dispatch.request_id;
         let progress = self.attempts.compute_progress(serial, request_id);
         let hold = self.holds.get_remaining_attempt_count(request_id);
         if progress.is_live || hold == Some(0) {
-            return Ok(());
+            return Ok(None);
         }
         if self.is_behind_partition(now, serial, &progress)
             || self.is_explained_by_queueing(now, serial)
             || self.has_blame_backlog(self.requests[serial].group_index)
         {
             self.requests.start_backoff(now, serial);
-            return Ok(());
+            return Ok(None);
         }
         if self
             .compute_transfer_costs(now, serial)
@@ -101,7 +126,7 @@ impl Coordinator {
             if usable_mask.count_ones() as usize >= candidates.threshold
                 && self.try_ask_remaining_members(now, serial, mask, &progress)
             {
-                return Ok(());
+                return Ok(None);
             }
         }
         let request = &self.requests[serial];
@@ -115,7 +140,7 @@ impl Coordinator {
                     &progress,
                 )
             {
-                return Ok(());
+                return Ok(None);
             }
             // Members that are only late get one backoff, since a dispatch elsewhere adds to their load.
             let may_recover =
@@ -134,7 +159,7 @@ impl Coordinator {
             } else if !progress.is_awaiting_reply {
                 self.requests.start_backoff(now, serial);
             }
-            return Ok(());
+            return Ok(None);
         }
 
         candidates
@@ -142,10 +167,14 @@ impl Coordinator {
             .map_err(Wait::Members)?;
         let Ok(mask) = candidates.select_set(capacity_mask & !progress.unverified_mask) else {
             self.expedite_checks(serial);
-            return Ok(());
+            return Ok(None);
         };
         if !request.since_dispatch.has_started {
-            self.retry_budget.record_request(now);
+            // Only the oldest request continues behind a partition.
+            let is_shared = request.class != TrafficClass::Single
+                && self.can_share_selection(serial)
+                && !self.signers.is_isolated(now);
+            self.retry_budgets[request.class as usize].record_request(now);
             self.start_attempt(now, serial, &candidates, mask, AttemptKind::First);
             let request = &self.requests[serial];
             if hold.is_none()
@@ -154,19 +183,59 @@ impl Coordinator {
             {
                 self.start_optional_attempts(now, serial, &candidates, mask);
             }
+            return Ok(is_shared.then_some((candidates, mask)));
         } else if is_backoff_over
             || !progress.can_complete
-            || self.retry_budget.try_take(
-                now,
-                request.get_cost(),
-                self.requests.has_backlog(request.group_index),
-            )
+            || self.retry_budgets[request.class as usize].try_take(now, request.get_cost())
         {
             self.start_attempt(now, serial, &candidates, mask, AttemptKind::Retry);
         } else {
             self.requests.start_backoff(now, serial);
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// Returns whether nothing that is particular to the request can affect its selection of members.
+    fn can_share_selection(&self, serial: u64) -> bool {
+        let request = &self.requests[serial];
+        let request_id = request.dispatch.request_id;
+        request.summaries.is_empty()
+            && request.get_size_class() == SizeClass::Small
+            && !self.open_cases.has_case(request.group_index)
+            && self.holds.get_remaining_attempt_count(request_id).is_none()
+            && (self
+                .attempts
+                .iter_rounds_of_all_dispatches(request_id)
+                .next())
+            .is_none()
+    }
+
+    /// Gives the members of `first_serial` to the requests that follow it in its group's quantum.
+    fn extend_batch(
+        &mut self,
+        now: Duration,
+        first_serial: u64,
+        candidates: &Candidates,
+        mask: u64,
+    ) {
+        let first = &self.requests[first_serial];
+        let (class, group_index) = (first.class, first.group_index);
+        for _ in 1..MAX_BATCH_SIZE {
+            let has_commitments = iter_members(mask).all(|member| {
+                let signer = &self.signers[self.groups[group_index].get_signer_index(member)];
+                (signer.get_ready_link()).is_some_and(|link| link.has_commitment(class))
+            });
+            let Some(serial) = (self.requests.peek_next(class)).filter(|serial| {
+                has_commitments
+                    && self.requests[*serial].group_index == group_index
+                    && self.can_share_selection(*serial)
+            }) else {
+                return;
+            };
+            self.retry_budgets[class as usize].record_request(now);
+            self.start_attempt(now, serial, candidates, mask, AttemptKind::First);
+            self.requests.pop_next(class);
+        }
     }
 
     /// Returns whether some attempt would still be live, had its timeouts had the current margin. The
@@ -179,7 +248,7 @@ impl Coordinator {
             attempt.can_complete()
                 && overdue_mask != 0
                 && attempt.iter_slots(overdue_mask).all(|slot| {
-                    (slot.timeout..slot.compute_extended_timeout(sent_at, &self.signers))
+                    (slot.timeout..slot.compute_extended_timeout(attempt, &self.signers))
                         .contains(&(now - sent_at))
                 })
         })
@@ -237,9 +306,7 @@ impl Coordinator {
                 .is_some(),
         );
         let request = &self.requests[serial];
-        if request.dispatch.priority == Priority::Backfill
-            || self.requests.has_backlog(request.group_index)
-        {
+        if request.dispatch.priority == Priority::Backfill || self.requests.is_in_burst(request) {
             return;
         }
         let (mut common_mask, queueing_delay) = (first_mask, self.signers.get_queueing_delay());
@@ -266,7 +333,7 @@ impl Coordinator {
                 serial,
                 candidates,
                 selected_mask,
-                self.signers.get_timeout_margin(),
+                self.signers.get_timeout_margin(TrafficClass::Single),
                 min_gain,
             );
         }
@@ -282,7 +349,7 @@ impl Coordinator {
             || (self.attempts.iter_live_pending_masks(serial)).map(|mask| mask & due_mask);
         if iter_late_masks().map(u64::count_ones).min() != Some(1)
             || request.since_dispatch.failed_mask != 0
-            || self.requests.has_backlog(request.group_index)
+            || self.requests.is_in_burst(request)
             || (self
                 .holds
                 .get_remaining_attempt_count(request.dispatch.request_id))
@@ -369,11 +436,15 @@ impl Coordinator {
 
     pub(super) fn refill_pools(&mut self, now: Duration, group_index: usize) {
         let group = &self.groups[group_index];
-        let queued_count = self.requests.count_queued(group_index) * group.get_threshold()
-            / group.group.descriptor.members.len();
+        let [single_count, release_count, backfill_count] = self.requests.count_queued(group_index);
+        let bulk_count = release_count + backfill_count;
+        let member_count = group.group.descriptor.members.len();
+        let needed_count = ((single_count + bulk_count) * group.get_threshold())
+            .div_ceil(member_count)
+            + RESERVE_SIZE * usize::from(bulk_count > 0);
         for (member, signer_index) in group.iter_members() {
             if !has_member(group.excluded_mask, member) {
-                self.signers.refill_pool(now, signer_index, queued_count);
+                self.signers.refill_pool(now, signer_index, needed_count);
             }
         }
     }
@@ -387,14 +458,16 @@ impl Coordinator {
         mask: u64,
         kind: AttemptKind,
     ) {
-        let has_backlog = self.requests.has_backlog(self.requests[serial].group_index);
+        let request = &self.requests[serial];
+        let (class, is_in_burst) = (request.class, self.requests.is_in_burst(request));
         // The other coordinators send their parts of a burst at the same time.
-        let burst_allowance = SILENCE_TIMEOUT * has_backlog.into();
+        let burst_allowance = SILENCE_TIMEOUT * is_in_burst.into();
         // All copies share the uplink with the earlier large packages, and with as many later ones.
         let (preceding_cost, own_cost) =
             self.compute_transfer_costs(now, serial).unwrap_or_default();
         let transfer_allowance = 2 * estimate_service_time(preceding_cost + own_cost);
-        let margin = self.signers.get_timeout_margin();
+        let [margin, idle_margin] =
+            [class, TrafficClass::Single].map(|class| self.signers.get_timeout_margin(class));
         let request = &mut self.requests[serial];
         let (group, cost) = (&self.groups[request.group_index], request.get_cost());
         assert_eq!(mask & group.excluded_mask, 0);
@@ -403,22 +476,25 @@ impl Coordinator {
             let link = self.signers[signer_index].get_link_mut();
             let payload_cost = request.get_size_bytes() as Cost;
             let timeout = candidate.timeout
-                + link.get_queue_allowance(payload_cost)
+                + link.get_queue_allowance(class, payload_cost)
                 + burst_allowance
                 + transfer_allowance;
-            let queue_time = link.get_queue_time(payload_cost);
+            let queue_time = link.get_queue_time(class, payload_cost);
             Slot {
                 member: candidate.member,
                 signer_index,
                 timeout,
                 base_timeout: timeout.saturating_sub(margin),
-                preceding_round_count: link.get_pending_round_count(),
+                preceding_round_count: link.count_preceding_rounds(class),
                 queue_time,
                 is_sample: candidate.rank == Rank::default(),
                 silence_class: (candidate.rank == Rank::default()
                     && kind == AttemptKind::First
-                    && !has_backlog)
+                    && !is_in_burst)
                     .then_some(candidate.silence_class),
+                latency: candidate.latency,
+                idle_timeout: link.latency.reply.get_timeout(idle_margin),
+                is_straggler: false,
             }
         }));
         assert_eq!(slots.len(), group.get_threshold());
@@ -428,6 +504,7 @@ impl Coordinator {
             request_id: request.dispatch.request_id,
             summary_index: request.record_attempt(now, mask, kind),
             group_index: request.group_index,
+            class,
             cost,
             envelopes: Vec::with_capacity(slots.len()),
             slots,
@@ -441,10 +518,11 @@ impl Coordinator {
             unchecked_mask: 0,
             has_culprit: false,
             has_recorded_stalls: false,
+            timer_deadline: None,
         });
         let commitments = iter_members(mask).map(|member| {
             let link = self.signers[group.get_signer_index(member)].get_link_mut();
-            link.add_round(round_counter, cost);
+            link.add_round(round_counter, class, cost);
             (
                 member,
                 link.pool
@@ -466,7 +544,9 @@ impl Coordinator {
         let request_id = request.dispatch.request_id;
         self.holds.record_attempt(request_id);
         (self.open_cases).add_selections(now, request.group_index, round_counter, request_id, mask);
-        self.covering.record_attempt(now);
+        if class != TrafficClass::Backfill {
+            self.covering.record_attempt(now);
+        }
         self.metrics.attempts[kind as usize].inc();
         self.outputs.push_back(Output::Event(Event::AttemptStarted {
             request_id: request.dispatch.request_id,
@@ -478,9 +558,9 @@ impl Coordinator {
             }),
             kind,
         }));
-        self.preparing_count += 1;
+        self.preparing_costs[class as usize] += cost;
         let work = Work::Prepare(input, self.identity.header_signer.clone());
-        self.jobs.push_back(Job {
+        self.jobs[class as usize].push_back(Job {
             round_counter,
             work,
         });
@@ -492,20 +572,12 @@ impl Coordinator {
         round_counter: u64,
         result: Result<Arc<PreparedRound>, u64>,
     ) {
-        self.preparing_count -= 1;
-        let Some(attempt) = self.attempts.get_mut(round_counter) else {
-            return;
-        };
+        let attempt = &mut self.attempts[round_counter];
+        self.preparing_costs[attempt.class as usize] -= attempt.cost;
         let is_connected = attempt.pending_mask.count_ones() as usize == attempt.slots.len();
         match result {
             Ok(prepared) if is_connected => {
-                let keys = attempt
-                    .slots
-                    .iter()
-                    .map(|slot| self.signers[slot.signer_index].key);
-                let message = CoordinatorToSigner::Sign(Box::new(prepared.build_sign_request()));
-                self.outputs
-                    .push_back(Output::Signers(keys.collect(), message));
+                (self.packages).add_round(attempt, &self.signers, prepared.build_sign_request());
                 (attempt.prepared, attempt.sent_at) = (Some(prepared), now);
                 self.attempts.update_timer(round_counter);
             }

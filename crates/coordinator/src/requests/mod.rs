@@ -1,4 +1,4 @@
-//! The dispatched requests, and the one fair queue in which first attempts and retries wait.
+//! The dispatched requests, and the fair queue of each class, in which first attempts and retries wait.
 
 mod policy_declines;
 mod request;
@@ -11,8 +11,8 @@ use std::{
 
 use frostproof_flow::{Cost, FairQueue, ROUND_COST, SizeClass, Timers};
 use frostproof_protocol::{
-    Priority, RequestId,
-    wire::{Credit, Dispatch},
+    RequestId,
+    wire::{Credit, Dispatch, TrafficClass},
 };
 
 pub use self::request::Request;
@@ -22,13 +22,25 @@ use crate::{
     signers::MAX_MEASURED_TIMEOUT,
 };
 
-/// Backfill gets this fraction of a turn.
-const BACKFILL_QUANTUM: Cost = ROUND_COST / 16;
+/// The most requests that share one selection of members. A signer's cost per round falls little
+/// beyond this, and a release of a few hundred still spreads over all members.
+pub const MAX_BATCH_SIZE: usize = 32;
 /// A group with more pending work has a backlog: its members need a timeout margin or more for it.
-const BACKLOG_COST: Cost = 32 * ROUND_COST;
+const BACKLOG_SIZE: usize = 32;
+/// Of this many turns, one goes to each lower class that is ready.
+const CYCLE_LENGTH: usize = 16;
 
-/// A group index, with what separates the queues of that group.
-type Owner = (usize, Priority, SizeClass);
+/// A group index, with what separates the queues of that group in one class.
+type Owner = (usize, SizeClass);
+
+/// What is pending in one group.
+#[derive(Default)]
+struct GroupLoad {
+    cost: Cost,
+    single_count: usize,
+    /// By class.
+    queued_counts: [usize; 3],
+}
 
 /// Requests are identified by serial number, which is also their order within a group. A request
 /// that is cancelled and dispatched again gets a new one, unless it is still in `cancelled_requests`.
@@ -41,8 +53,11 @@ pub struct Requests {
     next_serial: u64,
     size_bytes: usize,
     /// By group index. No entry is zero.
-    group_costs: HashMap<usize, Cost>,
-    queue: FairQueue<Owner, u64>,
+    group_loads: HashMap<usize, GroupLoad>,
+    /// By class.
+    queues: [FairQueue<Owner, u64>; 3],
+    /// The index of the queue that goes first, if there is such a queue.
+    cycle_index: usize,
     /// Large requests that wait for the uplink. They hold up no small request of their group.
     deferred_serials: BTreeSet<u64>,
     backoff_timers: Timers<u64>,
@@ -63,17 +78,7 @@ impl IndexMut<u64> for Requests {
 }
 
 fn get_owner(request: &Request) -> Owner {
-    (
-        request.group_index,
-        request.dispatch.priority,
-        request.get_size_class(),
-    )
-}
-
-fn list_owners(group_index: usize) -> impl Iterator<Item = Owner> {
-    [Priority::Normal, Priority::Backfill]
-        .into_iter()
-        .flat_map(move |priority| SizeClass::ALL.map(|class| (group_index, priority, class)))
+    (request.group_index, request.get_size_class())
 }
 
 impl Requests {
@@ -85,11 +90,13 @@ impl Requests {
             cancelled_requests: BTreeMap::new(),
             next_serial: 0,
             size_bytes: 0,
-            group_costs: HashMap::new(),
-            queue: FairQueue::new(|(_, priority, _)| match priority {
-                Priority::Normal => ROUND_COST,
-                Priority::Backfill => BACKFILL_QUANTUM,
+            group_loads: HashMap::new(),
+            // A quantum holds a batch of the largest small requests.
+            queues: TrafficClass::ALL.map(|class| match class {
+                TrafficClass::Single => FairQueue::default(),
+                _ => FairQueue::new(|_| 2 * ROUND_COST * MAX_BATCH_SIZE as Cost),
             }),
+            cycle_index: 0,
             deferred_serials: BTreeSet::new(),
             backoff_timers: Timers::default(),
         }
@@ -123,16 +130,21 @@ impl Requests {
             .collect()
     }
 
-    pub fn count_queued(&self, group_index: usize) -> usize {
-        list_owners(group_index)
-            .map(|owner| self.queue.count_items(&owner))
-            .sum()
+    /// Returns the group's queued requests, by class.
+    pub fn count_queued(&self, group_index: usize) -> [usize; 3] {
+        (self.group_loads.get(&group_index)).map_or([0; 3], |load| load.queued_counts)
     }
 
-    /// A burst shows in the queue first, before much of it is pending.
+    /// Returns whether the request is one of many. A burst shows in the queue first, before much of it
+    /// is pending.
+    pub fn is_in_burst(&self, request: &Request) -> bool {
+        request.class != TrafficClass::Single
+            || self.count_queued(request.group_index)[TrafficClass::Single as usize] > MAX_SET_COUNT
+    }
+
     pub fn has_backlog(&self, group_index: usize) -> bool {
-        self.group_costs.get(&group_index) > Some(&BACKLOG_COST)
-            || self.count_queued(group_index) > MAX_SET_COUNT
+        (self.group_loads.get(&group_index))
+            .is_some_and(|load| load.cost > BACKLOG_SIZE as Cost * ROUND_COST)
     }
 
     /// Returns whether `dispatch` repeats a pending request. Removes any other request with its id,
@@ -151,7 +163,13 @@ impl Requests {
     }
 
     /// Returns false if `dispatch` exceeds the leader's credit.
-    pub fn try_insert(&mut self, now: Duration, dispatch: Dispatch, group_index: usize) -> bool {
+    pub fn try_insert(
+        &mut self,
+        now: Duration,
+        dispatch: Dispatch,
+        group_index: usize,
+        class: TrafficClass,
+    ) -> bool {
         let size_bytes = self.size_bytes + dispatch.statement.get_size_bytes();
         if self.len() >= self.credit.request_count as usize
             || size_bytes as u64 > self.credit.size_bytes
@@ -181,7 +199,14 @@ impl Requests {
                 .insert(request.dispatch.request_id, serial)
                 .is_none()
         );
-        *self.group_costs.entry(group_index).or_default() += request.get_cost();
+        let load = self.group_loads.entry(group_index).or_default();
+        // A leader of release 0.3.0 marks no release.
+        request.class = match load.single_count < BACKLOG_SIZE {
+            true => class,
+            false => class.max(TrafficClass::Release),
+        };
+        load.cost += request.get_cost();
+        load.single_count += usize::from(request.class == TrafficClass::Single);
         self.requests.insert(serial, request);
         self.enqueue(serial);
         true
@@ -195,17 +220,24 @@ impl Requests {
             Some(serial)
         );
         self.size_bytes -= request.get_size_bytes();
-        match self.group_costs[&request.group_index] - request.get_cost() {
-            0 => self.group_costs.remove(&request.group_index),
-            cost => self.group_costs.insert(request.group_index, cost),
-        };
-        assert_eq!(self.requests.is_empty(), self.group_costs.is_empty());
+        let load =
+            (self.group_loads.get_mut(&request.group_index)).expect("the request is counted");
+        load.cost -= request.get_cost();
+        load.single_count -= usize::from(request.class == TrafficClass::Single);
+        load.queued_counts[request.class as usize] -= usize::from(request.is_queued);
+        if load.cost == 0 {
+            self.group_loads.remove(&request.group_index);
+        }
+        assert_eq!(self.requests.is_empty(), self.group_loads.is_empty());
         self.deferred_serials.remove(&serial);
-        self.backoff_timers.cancel(serial);
+        if request.backoff != Duration::ZERO {
+            self.backoff_timers.cancel(serial);
+        }
         if request.is_queued {
-            self.queue.remove_sorted(&get_owner(&request), &serial);
+            let queue = &mut self.queues[request.class as usize];
+            queue.remove_sorted(&get_owner(&request), &serial);
             // The next request may not need the members that this one waited for.
-            self.queue.resume_owner(&get_owner(&request));
+            queue.resume_owner(&get_owner(&request));
         }
         Some(request)
     }
@@ -242,8 +274,10 @@ impl Requests {
         if let Some(request) = self.requests.get_mut(&serial)
             && !std::mem::replace(&mut request.is_queued, true)
         {
-            self.queue
-                .push_sorted(get_owner(request), serial, request.get_cost());
+            let class_index = request.class as usize;
+            self.queues[class_index].push_sorted(get_owner(request), serial, request.get_cost());
+            let load = self.group_loads.get_mut(&request.group_index);
+            load.expect("the request is counted").queued_counts[class_index] += 1;
         }
     }
 
@@ -255,28 +289,47 @@ impl Requests {
         for serial in Vec::from_iter(blocked.map(|(serial, _)| *serial)) {
             self.enqueue(serial);
         }
-        self.queue.resume_all_owners();
+        self.queues
+            .iter_mut()
+            .for_each(FairQueue::resume_all_owners);
     }
 
-    pub fn has_next(&self) -> bool {
-        self.queue.is_ready()
+    pub fn has_next(&self, class: TrafficClass) -> bool {
+        self.queues[class as usize].is_ready()
+    }
+
+    /// Returns the class whose turn it is, of those for which `is_allowed` holds.
+    pub fn select_class(
+        &mut self,
+        is_allowed: impl Fn(TrafficClass) -> bool,
+    ) -> Option<TrafficClass> {
+        let class = (TrafficClass::ALL.get(self.cycle_index).into_iter())
+            .chain(&TrafficClass::ALL)
+            .find(|class| self.has_next(**class) && is_allowed(**class))?;
+        self.cycle_index = (self.cycle_index + 1) % CYCLE_LENGTH;
+        Some(*class)
     }
 
     /// Returns the request whose turn it is. Follow with [`Self::pop_next`] or [`Self::pause_group`].
-    pub fn peek_next(&mut self) -> Option<u64> {
-        self.queue.peek().map(|(_, serial)| *serial)
+    pub fn peek_next(&mut self, class: TrafficClass) -> Option<u64> {
+        self.queues[class as usize]
+            .peek()
+            .map(|(_, serial)| *serial)
     }
 
-    pub fn pop_next(&mut self) {
-        let (_, serial) = self.queue.pop().expect("peek_next returned a request");
+    pub fn pop_next(&mut self, class: TrafficClass) {
+        let ((group_index, _), serial) =
+            (self.queues[class as usize].pop()).expect("peek_next returned a request");
         assert!(std::mem::take(&mut self[serial].is_queued));
+        let load = self.group_loads.get_mut(&group_index);
+        load.expect("the request is counted").queued_counts[class as usize] -= 1;
     }
 
     /// Takes the next request out of the queue until [`Self::enqueue_deferred`].
-    pub fn defer_next(&mut self) {
-        let serial = self.peek_next();
+    pub fn defer_next(&mut self, class: TrafficClass) {
+        let serial = self.peek_next(class);
         self.deferred_serials.extend(serial);
-        self.pop_next();
+        self.pop_next(class);
     }
 
     pub fn enqueue_deferred(&mut self) {
@@ -285,14 +338,17 @@ impl Requests {
         }
     }
 
-    /// Stops the queue of the request's group, priority and size class until [`Self::resume_group`].
+    /// Stops the queue of the request's group, class and size class until [`Self::resume_group`].
     pub fn pause_group(&mut self, serial: u64) {
-        self.queue.pause_owner(&get_owner(&self.requests[&serial]));
+        let request = &self.requests[&serial];
+        self.queues[request.class as usize].pause_owner(&get_owner(request));
     }
 
     pub fn resume_group(&mut self, group_index: usize) {
-        for owner in list_owners(group_index) {
-            self.queue.resume_owner(&owner);
+        for queue in &mut self.queues {
+            for size_class in SizeClass::ALL {
+                queue.resume_owner(&(group_index, size_class));
+            }
         }
     }
 

@@ -5,7 +5,9 @@ use std::{cell::OnceCell, collections::BTreeMap, sync::Arc, time::Duration};
 use frostproof_flow::{Cost, SizeClass, compute_cost};
 use frostproof_protocol::{
     Canonical, Hash, MemberIndex, PolicyDecline, PublicKey, Signed,
-    wire::{AttemptSummary, CoordinatorToGateway, Dispatch, MAX_ATTEMPT_SUMMARY_COUNT},
+    wire::{
+        AttemptSummary, CoordinatorToGateway, Dispatch, MAX_ATTEMPT_SUMMARY_COUNT, TrafficClass,
+    },
 };
 
 use super::policy_declines::PolicyDeclines;
@@ -18,6 +20,7 @@ use crate::{
 pub struct Request {
     pub dispatch: Arc<Dispatch>,
     pub group_index: usize,
+    pub class: TrafficClass,
     /// Probes are not counted.
     pub attempt_count: u32,
     pub summaries: Vec<AttemptSummary>,
@@ -52,6 +55,7 @@ impl Request {
         Self {
             dispatch: Arc::new(dispatch),
             group_index,
+            class: TrafficClass::Single,
             attempt_count: 0,
             summaries: Vec::new(),
             policy_declines: PolicyDeclines::default(),

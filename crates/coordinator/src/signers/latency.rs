@@ -3,6 +3,7 @@
 use std::{ops::RangeInclusive, time::Duration};
 
 use frostproof_flow::LatencyEstimator;
+use frostproof_protocol::wire::TrafficClass;
 
 use crate::signers::MAX_MEASURED_TIMEOUT;
 
@@ -13,11 +14,12 @@ const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Latency {
     /// Queueing only adds delay, so the minimum stays the baseline however long an overload lasts.
     min_round_trip: Option<Duration>,
-    /// From shares. Pings count too, so that a member that was slow is selected and measured again.
+    /// From the shares of single requests. Pings count too, so that a member that was slow is selected and measured again.
     pub reply: LatencyEstimator,
     /// For display, since fast pongs can outnumber late shares in `reply`.
     pub last_share_time: Duration,
-    next_sample_at: Duration,
+    /// By class.
+    next_sample_times: [Duration; 3],
     /// The send times of the unanswered pings. A ping's token is its send time.
     pending_pings: Option<RangeInclusive<Duration>>,
     ping_interval: Duration,
@@ -34,14 +36,22 @@ impl Latency {
         &mut self,
         now: Duration,
         sent_at: Duration,
+        class: TrafficClass,
         queue_time: Duration,
     ) -> Option<Duration> {
-        self.last_share_time = now - sent_at;
-        if sent_at < self.next_sample_at {
+        let (sample, is_single) = (now - sent_at, class == TrafficClass::Single);
+        if is_single {
+            self.last_share_time = sample;
+        }
+        let next_sample_at = &mut self.next_sample_times[class as usize];
+        if sent_at < *next_sample_at {
             return None;
         }
-        self.next_sample_at = now + MIN_SAMPLE_INTERVAL;
-        Some(self.record_sample(now - sent_at, queue_time))
+        *next_sample_at = now + MIN_SAMPLE_INTERVAL;
+        Some(match is_single {
+            true => self.record_sample(sample, queue_time),
+            false => sample.saturating_sub(self.get_round_trip() + queue_time),
+        })
     }
 
     pub fn get_ping_interval(&self) -> Duration {

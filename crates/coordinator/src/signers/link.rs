@@ -6,8 +6,13 @@ use std::{
 };
 
 use frostproof_flow::{Cost, ROUND_COST, SizeClass};
+use frostproof_protocol::wire::{MAX_POOL_SIZE, TrafficClass};
 
-use super::{latency::Latency, pool::Pool};
+use super::{
+    MAX_INITIAL_POOL_SIZE,
+    latency::Latency,
+    pool::{Pool, RESERVE_SIZE},
+};
 
 /// The expected time of one round at a signer, on one core.
 pub const SERVICE_TIME: Duration = Duration::from_micros(300);
@@ -18,6 +23,11 @@ const QUEUE_TIME_FACTOR: u32 = 6;
 const WINDOW: Cost = 20 << 20;
 /// So many windows of unanswered packages stay within what a signer admits from one coordinator.
 const PENDING_WINDOW_COUNT: Cost = 5;
+/// The cost of the largest package of [`SizeClass::Small`].
+const MAX_SMALL_COST: Cost = 2 * ROUND_COST;
+/// A pool may hold this multiple of the shares that its signer delivers in a round trip, so it grows
+/// until the signer is busy, as the congestion window of BBR does.
+const POOL_GAIN: f32 = 1.5;
 
 /// Returns the time that a signer is expected to need for `cost`.
 pub fn estimate_service_time(cost: Cost) -> Duration {
@@ -38,10 +48,15 @@ pub struct Link {
     pub pending_query_count: u32,
     /// The cost of each attempt in which this signer is an expired member, by round counter.
     pub expired_rounds: BTreeMap<u64, Cost>,
+    /// The signer has sent `Replies`. One of release 0.3.0 does not, knows no classes and has smaller pools.
+    pub is_upgraded: bool,
+    /// In shares per second, as its latest share shows.
+    delivery_rate: f32,
     /// The round counters of the attempts that await this signer's reply.
     pending_rounds: BTreeSet<u64>,
-    pending_cost: Cost,
-    /// Those of `pending_rounds` whose packages may still be in the send queue.
+    /// By class.
+    pending_costs: [Cost; 3],
+    /// Those of `pending_rounds` with a large package that may still be in the send queue.
     transferring_rounds: BTreeSet<u64>,
     transfer_cost: Cost,
 }
@@ -55,14 +70,26 @@ impl Link {
         self.silent_at = Some(deadline.min(self.silent_at.unwrap_or(deadline)));
     }
 
+    /// Returns whether the pool has a commitment for `class`. Each class may have one pending round, so
+    /// that none starves.
+    pub fn has_commitment(&self, class: TrafficClass) -> bool {
+        let may_use_reserve =
+            class == TrafficClass::Single || self.pending_costs[class as usize] == 0;
+        self.pool.len() > if may_use_reserve { 0 } else { RESERVE_SIZE }
+    }
+
     /// Groups with a backlog leave half of the window to the others. Small packages overtake
     /// large ones on the link, so only the pool limits them.
-    pub fn has_capacity(&self, size_class: SizeClass, has_backlog: bool) -> bool {
-        self.pool.has_commitment(has_backlog)
+    pub fn has_capacity(
+        &self,
+        class: TrafficClass,
+        size_class: SizeClass,
+        has_backlog: bool,
+    ) -> bool {
+        let pending_cost = self.sum_pending_costs(class);
+        self.has_commitment(class)
             && (size_class == SizeClass::Small
-                || self
-                    .transfer_cost
-                    .max(self.pending_cost / PENDING_WINDOW_COUNT)
+                || self.transfer_cost.max(pending_cost / PENDING_WINDOW_COUNT)
                     < WINDOW >> u32::from(has_backlog))
     }
 
@@ -70,32 +97,60 @@ impl Link {
         &self.pending_rounds
     }
 
-    /// A large package counts as several rounds.
-    pub fn get_pending_round_count(&self) -> u32 {
-        (self.pending_cost / ROUND_COST) as u32
+    /// Returns the cost of the pending packages that the signer serves before a new one of `class`.
+    fn sum_pending_costs(&self, class: TrafficClass) -> Cost {
+        let last_class = if self.is_upgraded {
+            class
+        } else {
+            TrafficClass::Backfill
+        };
+        self.pending_costs[..=last_class as usize].iter().sum()
     }
 
-    /// Returns the expected time for the pending packages and `added_cost`.
-    pub fn get_queue_time(&self, added_cost: Cost) -> Duration {
-        estimate_service_time(self.pending_cost + added_cost)
+    /// Counts the rounds that precede a new one of `class`. A large package counts as several.
+    pub fn count_preceding_rounds(&self, class: TrafficClass) -> u32 {
+        (self.sum_pending_costs(class) / ROUND_COST) as u32
     }
 
-    /// Returns what the pending packages, the requested commitments and `added_cost` add to a timeout.
-    pub fn get_queue_allowance(&self, added_cost: Cost) -> Duration {
-        QUEUE_TIME_FACTOR * self.get_queue_time(added_cost)
+    /// Returns the expected time for the packages that precede one of `class`, and for `added_cost`.
+    pub fn get_queue_time(&self, class: TrafficClass, added_cost: Cost) -> Duration {
+        estimate_service_time(self.sum_pending_costs(class) + added_cost)
+    }
+
+    /// Returns what the preceding packages, the requested commitments and `added_cost` add to a timeout.
+    pub fn get_queue_allowance(&self, class: TrafficClass, added_cost: Cost) -> Duration {
+        QUEUE_TIME_FACTOR * self.get_queue_time(class, added_cost)
             + SERVICE_TIME * self.pool.get_requested_count() as u32
+    }
+
+    /// Records a share that took `latency`, behind `preceding_round_count` others.
+    pub fn record_share(&mut self, now: Duration, latency: Duration, preceding_round_count: u32) {
+        self.last_share_at = now;
+        self.delivery_rate = preceding_round_count as f32 / latency.max(SERVICE_TIME).as_secs_f32();
     }
 
     /// Returns the packages that keep the signer busy for a round trip. More would only queue.
     pub fn compute_useful_pool_size(&self, margin: Duration) -> usize {
-        (self.latency.get_round_trip() + margin).div_duration_f32(SERVICE_TIME) as usize
+        let time = self.latency.get_round_trip() + margin;
+        let initial_size = time.div_duration_f32(SERVICE_TIME) as usize;
+        let measured_size = (POOL_GAIN * self.delivery_rate * time.as_secs_f32()) as usize;
+        // The rest is for the signer's own offers, and for nonces whose commitments were lost.
+        let max_size = match self.is_upgraded {
+            true => MAX_POOL_SIZE - MAX_INITIAL_POOL_SIZE,
+            false => MAX_INITIAL_POOL_SIZE,
+        };
+        (initial_size.min(MAX_INITIAL_POOL_SIZE))
+            .max(measured_size + RESERVE_SIZE)
+            .min(max_size)
     }
 
-    pub fn add_round(&mut self, round_counter: u64, cost: Cost) {
+    pub fn add_round(&mut self, round_counter: u64, class: TrafficClass, cost: Cost) {
         assert!(self.pending_rounds.insert(round_counter));
-        self.pending_cost += cost;
-        self.transferring_rounds.insert(round_counter);
-        self.transfer_cost += cost;
+        self.pending_costs[class as usize] += cost;
+        if cost > MAX_SMALL_COST {
+            self.transferring_rounds.insert(round_counter);
+            self.transfer_cost += cost;
+        }
     }
 
     pub fn is_transferring(&self, round_counter: u64) -> bool {
@@ -108,10 +163,10 @@ impl Link {
         }
     }
 
-    pub fn remove_round(&mut self, round_counter: u64, cost: Cost) {
+    pub fn remove_round(&mut self, round_counter: u64, class: TrafficClass, cost: Cost) {
         assert!(self.pending_rounds.remove(&round_counter));
-        self.pending_cost -= cost;
+        self.pending_costs[class as usize] -= cost;
         self.end_transfer(round_counter, cost);
-        assert_eq!(self.pending_rounds.is_empty(), self.pending_cost == 0);
+        assert_eq!(self.pending_rounds.is_empty(), self.pending_costs == [0; 3]);
     }
 }

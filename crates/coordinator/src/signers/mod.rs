@@ -8,6 +8,7 @@ mod queueing_delay;
 mod reachability;
 mod stall_risk;
 mod state;
+mod waiters;
 
 use std::{
     collections::{BTreeSet, HashMap, VecDeque},
@@ -18,7 +19,7 @@ use std::{
 use frostproof_flow::{Cost, Timers, compute_outlier_threshold};
 use frostproof_protocol::{
     Manifest, PublicKey,
-    wire::{CoordinatorToSigner, MAX_POOL_SIZE, MAX_SLOW_SIGNER_COUNT, SlowSigner, WireCommitment},
+    wire::{CoordinatorToSigner, MAX_SLOW_SIGNER_COUNT, SlowSigner, TrafficClass, WireCommitment},
 };
 use rand::{RngExt, rngs::StdRng};
 
@@ -27,16 +28,22 @@ use self::{
 };
 pub use self::{
     link::{SERVICE_TIME, estimate_service_time},
+    pool::RESERVE_SIZE,
     reachability::SILENCE_TIMEOUT,
     stall_risk::SilenceClass,
     state::Signer,
 };
-use crate::{Output, SchedulingConfig, attempts::Slot, failure::Failure};
+use crate::{
+    Output, SchedulingConfig,
+    attempts::{Attempt, LARGE_PACKAGE_COST, Slot},
+    failure::Failure,
+};
 
 /// Measurements may lengthen a timeout up to this. Beyond it, only the members that a group needs can.
 pub const MAX_MEASURED_TIMEOUT: Duration = Duration::from_secs(1);
-/// The other half is for a signer's own offers, and for nonces whose commitments were lost.
-pub const MAX_REQUESTED_POOL_SIZE: usize = MAX_POOL_SIZE / 2;
+/// Half of what a signer of release 0.3.0 holds. The other half is for its own offers, and for nonces
+/// whose commitments were lost.
+pub const MAX_INITIAL_POOL_SIZE: usize = 512;
 /// Distance alone rarely makes a round trip longer.
 const WIDE_AREA_ROUND_TRIP: Duration = Duration::from_millis(200);
 const ROUND_TRIP_SAMPLE_SIZE: usize = 128;
@@ -53,11 +60,14 @@ pub struct Signers {
     signers: Vec<Signer>,
     indices: HashMap<PublicKey, usize>,
     ready_count: u32,
-    queueing_delay: QueueingDelay,
+    /// By class, since a signer serves the classes in order. Pongs count for `Single`.
+    queueing_delays: [QueueingDelay; 3],
     last_large_share_at: Duration,
     reachability: Reachability,
-    /// The groups that waited for a signer whose capacity or rank has changed since.
+    /// The groups that waited for a signer whose rank has changed since, or which is now idle.
     woken_groups: Vec<usize>,
+    /// The indices of the busy signers that have gained capacity, each with a class that may use it.
+    freed_signers: BTreeSet<(TrafficClass, usize)>,
     timers: Timers<Timer>,
     outputs: VecDeque<Output>,
     config: SchedulingConfig,
@@ -85,10 +95,11 @@ impl Signers {
             signers: Vec::new(),
             indices: HashMap::new(),
             ready_count: 0,
-            queueing_delay: QueueingDelay::default(),
+            queueing_delays: Default::default(),
             last_large_share_at: Duration::ZERO,
             reachability: Reachability::default(),
             woken_groups: Vec::new(),
+            freed_signers: BTreeSet::new(),
             timers: Timers::default(),
             outputs: VecDeque::new(),
             config,
@@ -129,8 +140,9 @@ impl Signers {
             .count()
     }
 
+    /// Returns that of single requests.
     pub fn get_queueing_delay(&self) -> Duration {
-        self.queueing_delay.get_delay()
+        self.queueing_delays[TrafficClass::Single as usize].get_delay()
     }
 
     /// Returns the round trip within which two thirds of a sample of the signers answer, which is
@@ -148,17 +160,18 @@ impl Signers {
     }
 
     /// Returns the least time that a timeout adds to a member's latency.
-    pub fn get_timeout_margin(&self) -> Duration {
-        self.queueing_delay
-            .get_margin()
-            .min(MAX_MEASURED_TIMEOUT)
-            .max(self.config.get_min_timeout_margin())
+    pub fn get_timeout_margin(&self, class: TrafficClass) -> Duration {
+        (self.queueing_delays[..=class as usize].iter())
+            .map(|delay| delay.get_margin().min(MAX_MEASURED_TIMEOUT))
+            .fold(self.config.get_min_timeout_margin(), Duration::max)
     }
 
     /// Returns the margin for a timeout that has expired. It may exceed `MAX_MEASURED_TIMEOUT`, since
     /// retries would otherwise multiply any queue that takes longer than that.
-    pub fn get_extended_margin(&self) -> Duration {
-        (self.queueing_delay.get_confirmed_margin()).max(self.get_timeout_margin())
+    pub fn get_extended_margin(&self, class: TrafficClass) -> Duration {
+        (self.queueing_delays[..=class as usize].iter())
+            .map(QueueingDelay::get_confirmed_margin)
+            .fold(self.get_timeout_margin(class), Duration::max)
     }
 
     pub fn connect_signer(&mut self, now: Duration, index: usize) {
@@ -191,7 +204,7 @@ impl Signers {
     /// Returns whether a ping was pending.
     pub fn handle_pong(&mut self, now: Duration, index: usize, token: u64) -> bool {
         (self[index].get_link_mut().latency.record_pong(now, token))
-            .map(|delay| self.queueing_delay.record(delay))
+            .map(|delay| self.queueing_delays[TrafficClass::Single as usize].record(delay))
             .is_some()
     }
 
@@ -211,12 +224,14 @@ impl Signers {
         now < self.last_large_share_at + MAX_MEASURED_TIMEOUT
     }
 
-    pub fn record_share_latency(&mut self, now: Duration, sent_at: Duration, slot: &Slot) {
-        let latency = &mut self[slot.signer_index].get_link_mut().latency;
-        if let Some(delay) = latency.record_share(now, sent_at, slot.queue_time)
+    pub fn record_share(&mut self, now: Duration, attempt: &Attempt, slot: &Slot) {
+        let (link, sent_at) = (self[slot.signer_index].get_link_mut(), attempt.sent_at);
+        link.record_share(now, now - sent_at, slot.preceding_round_count);
+        if let Some(delay) =
+            (link.latency).record_share(now, sent_at, attempt.class, slot.queue_time)
             && slot.is_sample
         {
-            self.queueing_delay.record(delay);
+            self.queueing_delays[attempt.class as usize].record(delay);
         }
     }
 
@@ -238,28 +253,26 @@ impl Signers {
         if is_new || replaces_pool {
             self.refill_pool(now, index, 0);
         }
-        self.wake_groups(index);
+        self.offer_capacity(index);
         is_new
     }
 
-    /// Requests commitments if the signer's pool is too small for `queued_count` more packages.
-    pub fn refill_pool(&mut self, now: Duration, index: usize, queued_count: usize) {
-        let (min_size, margin) = (self.config.pool_size.into(), self.get_timeout_margin());
+    /// Requests commitments if the signer's pool is too small for `needed_count` more packages.
+    pub fn refill_pool(&mut self, now: Duration, index: usize, needed_count: usize) {
+        let min_size = self.config.pool_size.into();
+        let margin = self.get_timeout_margin(TrafficClass::Single);
         let link = self[index].link.as_mut();
         let Some(link) = link.filter(|link| link.is_ready && !link.is_silent(now)) else {
             return;
         };
-        let max_size = link
-            .compute_useful_pool_size(margin)
-            .min(MAX_REQUESTED_POOL_SIZE);
         let count = link.pool.start_refill(
-            min_size..=max_size,
+            (min_size, link.compute_useful_pool_size(margin)),
             link.get_pending_rounds().len(),
-            queued_count,
+            needed_count,
         );
         if count > 0 {
             let count = u16::try_from(count).expect("the count is below MAX_POOL_SIZE");
-            let allowance = link.get_queue_allowance(0);
+            let allowance = link.get_queue_allowance(TrafficClass::Backfill, 0);
             let deadline =
                 now + link.latency.reply.get_timeout(margin) + allowance + SILENCE_TIMEOUT;
             self.timers.set(Timer::Refill(index), deadline);
@@ -269,8 +282,14 @@ impl Signers {
 
     /// Wakes the group when the signer's capacity or rank changes, and at the latest after a timeout
     /// that none of its messages can postpone.
-    pub fn wait_for_capacity(&mut self, now: Duration, index: usize, group_index: usize) {
-        self[index].waiting_groups.insert(group_index);
+    pub fn wait_for_capacity(
+        &mut self,
+        now: Duration,
+        index: usize,
+        class: TrafficClass,
+        group_index: usize,
+    ) {
+        self[index].waiters.insert(class, group_index);
         if !self.timers.contains(&Timer::Wait(index)) {
             self[index].get_link_mut().pool.start_wait();
             self.timers
@@ -284,9 +303,12 @@ impl Signers {
     }
 
     /// Frees the capacity that an attempt took.
-    pub fn release_round(&mut self, index: usize, round_counter: u64, cost: Cost) {
-        self[index].get_link_mut().remove_round(round_counter, cost);
-        self.wake_groups(index);
+    pub fn release_round(&mut self, index: usize, round_counter: u64, attempt: &Attempt) {
+        (self[index].get_link_mut()).remove_round(round_counter, attempt.class, attempt.cost);
+        match attempt.cost > LARGE_PACKAGE_COST {
+            true => self.wake_groups(index),
+            false => self.offer_capacity(index),
+        }
     }
 
     /// Demotes a signer for the failure of a package that was sent at `sent_at`.
@@ -328,7 +350,7 @@ impl Signers {
 
     /// Groups are woken by the next timeout, so that a batch of replies wakes each of them once.
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        (!self.woken_groups.is_empty())
+        (!self.woken_groups.is_empty() || !self.freed_signers.is_empty())
             .then_some(Duration::ZERO)
             .or(self.timers.get_next_deadline())
     }
@@ -362,7 +384,7 @@ impl Signers {
 
     /// Returns whether any signer answers. Call it with each heartbeat.
     pub fn check_reachability(&mut self, now: Duration) -> bool {
-        let (signers, margin) = (&self.signers, self.get_timeout_margin());
+        let (signers, margin) = (&self.signers, self.get_timeout_margin(TrafficClass::Single));
         let get_timeout = |index: usize| {
             Some(
                 signers[index]
@@ -410,19 +432,46 @@ impl Signers {
             .collect()
     }
 
+    /// Returns the next group that waits for a signer with new capacity, and that signer's index. The
+    /// signer wakes no further group of the class until [`Self::offer_capacity`], since thousands may
+    /// wait for the same members.
+    pub fn pop_waiter(&mut self) -> Option<(usize, usize)> {
+        loop {
+            let (class, index) = self.freed_signers.pop_first()?;
+            let signer = &mut self.signers[index];
+            if (signer.link.as_ref()).is_some_and(|link| link.has_commitment(class))
+                && let Some(group_index) = signer.waiters.pop_next(class)
+            {
+                return Some((group_index, index));
+            }
+        }
+    }
+
+    /// Each reply of a busy signer offers its capacity again. An idle one must wake all groups.
+    pub fn offer_capacity(&mut self, index: usize) {
+        let signer = &self.signers[index];
+        if signer.waiters.is_empty() {
+            return;
+        }
+        if (signer.link.as_ref()).is_none_or(|link| link.get_pending_rounds().is_empty()) {
+            return self.wake_groups(index);
+        }
+        (self.freed_signers).extend(TrafficClass::ALL.map(|class| (class, index)));
+    }
+
     fn wake_groups(&mut self, index: usize) {
-        self.woken_groups.extend(std::mem::take::<BTreeSet<_>>(
-            &mut self.signers[index].waiting_groups,
-        ));
+        self.woken_groups
+            .extend(self.signers[index].waiters.take_all());
     }
 
     fn send_ping(&mut self, now: Duration, index: usize) {
-        let margin = self.get_timeout_margin();
+        let margin = self.get_timeout_margin(TrafficClass::Single);
         let max_interval = Duration::from_millis(self.config.ping_interval_ms);
         let link = self[index].get_link_mut();
         let (token, interval) = link.latency.start_ping(now, max_interval);
         link.expect_message(
-            now + link.latency.reply.get_timeout(margin) + link.get_queue_allowance(0),
+            now + link.latency.reply.get_timeout(margin)
+                + link.get_queue_allowance(TrafficClass::Backfill, 0),
         );
         self.schedule_ping(now, index, interval);
         self.send_message(index, CoordinatorToSigner::Ping { token });

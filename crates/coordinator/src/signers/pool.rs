@@ -2,11 +2,17 @@
 //!
 //! Each reply returns a commitment, so the pool is also the link's window in packages.
 
-use std::{collections::VecDeque, ops::RangeInclusive};
+use std::collections::VecDeque;
 
 use frostproof_protocol::wire::{MAX_POOL_SIZE, WireCommitment};
 
 use crate::covering::MAX_SET_COUNT;
+
+/// The commitments that releases and backfill leave to single requests. Those get their replacements
+/// back, so this covers only the fluctuation of their arrivals.
+pub const RESERVE_SIZE: usize = 16;
+/// Commitments are requested in multiples of this.
+const REFILL_STEP_SIZE: usize = 8;
 
 #[derive(Debug, Default)]
 pub struct Pool {
@@ -21,9 +27,8 @@ pub struct Pool {
 }
 
 impl Pool {
-    /// A group with a backlog leaves enough for another group's request.
-    pub fn has_commitment(&self, has_backlog: bool) -> bool {
-        self.commitments.len() > MAX_SET_COUNT * usize::from(has_backlog)
+    pub fn len(&self) -> usize {
+        self.commitments.len()
     }
 
     pub fn get_requested_count(&self) -> usize {
@@ -70,25 +75,19 @@ impl Pool {
     }
 
     /// Returns how many commitments to request, with `pending_count` packages in flight and
-    /// `queued_count` to come. A pool that would run out doubles, within `size_limits`.
+    /// `needed_count` to come. The pool grows to at least `min_size`, and otherwise to at most `max_size`.
     pub fn start_refill(
         &mut self,
-        size_limits: RangeInclusive<usize>,
+        (min_size, max_size): (usize, usize),
         pending_count: usize,
-        queued_count: usize,
+        needed_count: usize,
     ) -> usize {
         let spare_count = self.commitments.len() + self.requested_count;
         let size = spare_count + pending_count;
-        let needed_size = if spare_count > MAX_SET_COUNT + queued_count {
-            0
-        } else {
-            2 * size.max(MAX_SET_COUNT)
-        };
-        // A smaller pool would be all reserve.
-        let max_size = (*size_limits.end()).max(2 * MAX_SET_COUNT);
-        let count = needed_size
+        let missing_count = (needed_count + MAX_SET_COUNT).saturating_sub(spare_count);
+        let count = (size + missing_count.next_multiple_of(REFILL_STEP_SIZE))
             .min(max_size)
-            .max(*size_limits.start())
+            .max(min_size)
             .saturating_sub(size);
         self.requested_count += count;
         count

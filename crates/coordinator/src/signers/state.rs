@@ -1,16 +1,18 @@
 //! One signer: its link, and the record that outlasts links.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use frostproof_flow::Cost;
 use frostproof_node::TokenBucket;
-use frostproof_protocol::{PublicKey, wire::MAX_POOL_SIZE};
+use frostproof_protocol::PublicKey;
 
-use super::{demotion::Demotion, link::Link};
+use super::{demotion::Demotion, link::Link, waiters::Waiters};
 use crate::{failure::Failure, selection::Health};
 
 /// Far more than an honest signer sends unasked, and too few to load the coordinator.
 const UNSOLICITED_KIB_PER_SECOND: f64 = 100.0;
+/// After a long stall, a signer sends many obsolete pongs and offers at once.
+const UNSOLICITED_BURST_KIB: f64 = 2048.0;
 
 #[derive(Debug)]
 pub struct Signer {
@@ -21,8 +23,7 @@ pub struct Signer {
     /// It failed the last large package that it was sent. Shares of small packages end a demotion,
     /// so without this a member could spoil each large attempt.
     pub has_failed_large_package: bool,
-    /// The indices of the groups that wait for this signer's capacity.
-    pub waiting_groups: BTreeSet<usize>,
+    pub(super) waiters: Waiters,
     pub(super) link: Option<Link>,
     pub(super) last_failure: Option<Failure>,
     pub(super) is_cheater: bool,
@@ -36,15 +37,11 @@ impl Signer {
             demotion: Demotion::default(),
             has_failed_check: false,
             has_failed_large_package: false,
-            waiting_groups: BTreeSet::new(),
+            waiters: Waiters::default(),
             link: None,
             last_failure: None,
             is_cheater: false,
-            // After a long stall, a signer sends many obsolete pongs and offers at once.
-            unsolicited_budget: TokenBucket::new(
-                UNSOLICITED_KIB_PER_SECOND,
-                2.0 * MAX_POOL_SIZE as f64,
-            ),
+            unsolicited_budget: TokenBucket::new(UNSOLICITED_KIB_PER_SECOND, UNSOLICITED_BURST_KIB),
         }
     }
 

@@ -219,6 +219,47 @@ fn starts_two_further_attempts_and_then_waits_one_second_for_the_case() {
 }
 
 #[test]
+fn first_report_is_of_the_retry_that_has_no_silent_member() {
+    let mut network = start_network();
+    network.set_round_trip(10..15, ms(40));
+    network.set_behavior(0..1, Behavior::Silent);
+    network.set_behavior(1..2, Behavior::InvalidShare);
+    network.submit_requests(0, 1);
+    network.run_for(ms(300));
+    let silent_identifier = network.get_group(0).descriptor.members[0].identifier;
+    let has_silent_member = Vec::from_iter(list_transcripts(&network).iter().map(|transcript| {
+        (transcript.package.commitments.iter()).any(|entry| entry.identifier == silent_identifier)
+    }));
+    assert_eq!(has_silent_member, [false, true]);
+}
+
+#[test]
+fn observer_keeps_its_further_attempts_when_its_case_opens() {
+    let mut network = start_network();
+    network.set_behavior(0..1, Behavior::InvalidShare);
+    network.submit_requests(0, 1);
+    network.run_for(ms(8));
+    // The retry has this member, and the case opens before its timeout.
+    network.set_behavior(1..2, Behavior::Silent);
+    network.run_for(ms(5));
+    let transcript = list_transcripts(&network).remove(0);
+    let judge = PackageJudge::new(network.get_group(0), &transcript.package).unwrap();
+    let Verdict::Invalid(proof) = judge.judge(&transcript.envelopes[0]) else {
+        panic!("the reported share is valid");
+    };
+    network.broadcast_from_gateway(GatewayToCoordinator::CaseOpened {
+        case_id: proof.get_proof_hash(),
+        descriptor_hash: transcript.package.descriptor_hash,
+        accused: 0,
+        request_id: transcript.package.request_id,
+    });
+    acknowledge_transcripts(&mut network);
+    network.wait_until_signed();
+    assert_eq!(network.requests[0].attempt_count, 3);
+    assert!(network.get_max_latency(0..1) < ms(200));
+}
+
+#[test]
 fn open_case_holds_its_request_until_it_is_closed() {
     let mut network = start_network();
     let request_index = network.create_request(0, Default::default());

@@ -1,6 +1,7 @@
 //! The state machine joined with scripted signers and a scripted gateway, in virtual time.
 
 mod blame;
+mod classes;
 mod config;
 mod covering;
 mod gateway;

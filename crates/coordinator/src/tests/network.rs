@@ -14,8 +14,8 @@ use frostproof_protocol::{
     Group, Manifest, Priority, PublicKey, RequestId, RequesterSignature, Signature, Statement,
     get_public_key, verify_signature,
     wire::{
-        CoordinatorToGateway, CoordinatorToSigner, Dispatch, GatewayToCoordinator,
-        SignerToCoordinator,
+        CoordinatorToGateway, CoordinatorToSigner, Dispatch, DispatchBatch, GatewayToCoordinator,
+        SignerToCoordinator, TrafficClass,
     },
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -331,6 +331,30 @@ impl Network {
         self.requests.len() - count..self.requests.len()
     }
 
+    /// Like [`Self::submit_requests`], in one batch of `class`.
+    pub fn submit_batch(
+        &mut self,
+        group_index: usize,
+        class: TrafficClass,
+        count: usize,
+    ) -> Range<usize> {
+        let requests = Vec::from_iter((0..count).flat_map(|_| {
+            let request_index = self.create_request(group_index, Priority::Normal);
+            DispatchBatch::from(self.requests[request_index].dispatch.clone()).requests
+        }));
+        let message = GatewayToCoordinator::DispatchBatch(DispatchBatch {
+            descriptor_hash: self.get_group(group_index).descriptor_hash,
+            class,
+            allows_extra_sets: true,
+            requests,
+        });
+        self.deliver_input(
+            0,
+            Input::Gateway(self.get_gateway_key(self.leader_index), message),
+        );
+        self.requests.len() - count..self.requests.len()
+    }
+
     /// Signs one request in the first group.
     pub fn sign_request(&mut self) -> &RequestRecord {
         let request_index = self.submit_requests(0, 1).start;
@@ -436,7 +460,7 @@ impl Network {
             }
             Delivery::ToCoordinator(input) => self.deliver_input(coordinator_index, input),
             Delivery::JobResult(result) => {
-                self.coordinators[coordinator_index].handle_job_result(self.now, result);
+                self.coordinators[coordinator_index].handle_job_results(self.now, [result]);
                 self.flush_outputs(coordinator_index);
             }
             Delivery::ToSigner(signer_index, message) if self.shared_cpus.is_empty() => {
@@ -516,7 +540,8 @@ impl Network {
     }
 
     fn flush_outputs(&mut self, coordinator_index: usize) {
-        while let Some(job) = self.coordinators[coordinator_index].poll_job() {
+        while let Some(mut jobs) = self.coordinators[coordinator_index].poll_jobs(0) {
+            let job = jobs.remove(0);
             let duration = match job.work {
                 Work::Prepare(..) => PREPARE_TIME,
                 Work::Aggregate(..) => OTHER_JOB_TIME,
@@ -541,7 +566,8 @@ impl Network {
                 Delivery::JobResult(result),
             );
         }
-        while let Some(output) = self.coordinators[coordinator_index].poll_output() {
+        let outputs = std::iter::from_fn(|| self.coordinators[coordinator_index].poll_output());
+        for output in Vec::from_iter(outputs.flat_map(Output::split_rounds)) {
             match output {
                 Output::Signers(keys, message) => {
                     let is_control = !matches!(message, CoordinatorToSigner::Sign(_));

@@ -87,12 +87,13 @@ impl ScriptedSigner {
     ) -> Option<SignerToCoordinator> {
         self.package_count += usize::from(package.is_some());
         match (message, self.behavior) {
-            (CoordinatorToSigner::SignRounds(_), _) => unreachable!("the driver merges rounds"),
             (&CoordinatorToSigner::Ping { token }, Behavior::Silent) => {
                 self.ignored_ping_tokens.push(token);
                 None
             }
-            (CoordinatorToSigner::SignBatch(_), _) => unreachable!("only the driver merges"),
+            (CoordinatorToSigner::SignBatch(_) | CoordinatorToSigner::SignRounds(_), _) => {
+                unreachable!("the network splits batches")
+            }
             (_, Behavior::Silent)
             | (CoordinatorToSigner::QueryDecline { .. }, _)
             | (CoordinatorToSigner::Sign(_), Behavior::WithholdShares)

@@ -60,6 +60,16 @@ impl<R: Role> Chain<R> {
         self.stages.push((None, Box::new(stage)));
     }
 
+    /// Returns whether a stage may act on a message at `now`.
+    pub(super) fn has_active_stage(&self, now: Time) -> bool {
+        self.stages.iter().any(|(entry, _)| {
+            entry.as_ref().is_none_or(|entry| {
+                ((self.context.get_time_zero)())
+                    .is_some_and(|zero_ms| now.unix_ms >= zero_ms.saturating_add(entry.start_ms))
+            })
+        })
+    }
+
     pub(super) fn push_effect(&mut self, peer: PublicKey, effect: Effect<R>) {
         self.ready.push_back(QueuedEffect {
             stage_index: 0,

@@ -5,14 +5,18 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use frostproof_coordinator::{Coordinator, Input, Output};
 use frostproof_node::{Actions, Hooks};
-use frostproof_protocol::{Manifest, PublicKey, get_public_key};
+use frostproof_protocol::{
+    Manifest, PublicKey, get_public_key,
+    wire::{GatewayToCoordinator, SignerToCoordinator, WireMessage},
+};
 use frostproof_transport::Connector;
 
 use super::{Chain, Effect, HookContext, Role, Time, recorder};
 use crate::adversary::Behavior;
 
 /// Inputs and outputs name their own peers. The `peer` beside them only ties a delayed effect to
-/// a link; for an output to several signers it is the coordinator's own key.
+/// a link; for an output to several signers it is the coordinator's own key. An active stage gets
+/// the elements of each batch singly.
 pub struct CoordinatorRole;
 
 impl Role for CoordinatorRole {
@@ -41,6 +45,21 @@ impl Chain<CoordinatorRole> {
     }
 }
 
+/// Returns the messages of release 0.3.0 that `input` stands for.
+fn split_input(input: Input) -> Vec<Input> {
+    match input {
+        Input::Signer(peer, message @ SignerToCoordinator::Replies(_)) => {
+            let messages = message.convert_to_version_3().into_iter().flatten();
+            Vec::from_iter(messages.map(|message| Input::Signer(peer, message)))
+        }
+        Input::Gateway(peer, message @ GatewayToCoordinator::DispatchBatch(_)) => {
+            let messages = message.convert_to_version_3().into_iter().flatten();
+            Vec::from_iter(messages.map(|message| Input::Gateway(peer, message)))
+        }
+        input => vec![input],
+    }
+}
+
 impl Hooks<Coordinator> for Chain<CoordinatorRole> {
     fn intercept_input(&mut self, now: Duration, input: Input, actions: &mut Actions<Coordinator>) {
         let (Input::Connected(peer)
@@ -49,7 +68,13 @@ impl Hooks<Coordinator> for Chain<CoordinatorRole> {
         | Input::Transferring(peer)
         | Input::Signer(peer, _)
         | Input::Gateway(peer, _)) = input;
-        self.push_effect(peer, Effect::Deliver(input));
+        if self.has_active_stage(self.get_time(now)) {
+            for input in split_input(input) {
+                self.push_effect(peer, Effect::Deliver(input));
+            }
+        } else {
+            self.push_effect(peer, Effect::Deliver(input));
+        }
         self.apply_effects(now, actions);
     }
 
@@ -74,7 +99,13 @@ impl Hooks<Coordinator> for Chain<CoordinatorRole> {
                 _ => get_public_key(&self.context.key),
             },
         };
-        self.push_effect(peer, Effect::Send(output));
+        if self.has_active_stage(self.get_time(now)) {
+            for output in output.split_rounds() {
+                self.push_effect(peer, Effect::Send(output));
+            }
+        } else {
+            self.push_effect(peer, Effect::Send(output));
+        }
         self.apply_effects(now, actions);
     }
 

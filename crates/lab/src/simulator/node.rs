@@ -40,6 +40,9 @@ use crate::{
 /// A timeout that is already due takes this long, so that a busy node lets time pass.
 const MIN_TIMER_DELAY: Duration = Duration::from_micros(50);
 
+/// About eight rounds.
+const JOB_CHUNK_COST: u64 = 1 << 17;
+
 pub(super) type NodeIndex = usize;
 
 pub(super) enum NodeEvent {
@@ -51,7 +54,7 @@ pub(super) enum NodeEvent {
     /// A reset or the idle timeout.
     LinkFailed(SocketIndex),
     Timer(Duration),
-    JobFinished(coordinator::JobResult),
+    JobsFinished(Vec<coordinator::JobResult>),
     SetAuditLogAvailable(bool),
     /// With the number of the last batch that the sync covers.
     AuditLogSynced(u64),
@@ -270,9 +273,9 @@ impl Simulation {
                     }
                 }
             }
-            NodeEvent::JobFinished(result) => {
+            NodeEvent::JobsFinished(results) => {
                 if let Process::Coordinator(machine) = &mut node.process {
-                    machine.handle_job_result(time.monotonic, result);
+                    machine.handle_job_results(time.monotonic, results);
                 }
             }
             NodeEvent::SetAuditLogAvailable(is_available) => {
@@ -335,9 +338,10 @@ impl Simulation {
                 Process::Coordinator(machine) => {
                     if let Some(output) = machine.poll_output() {
                         self.perform_coordinator_output(index, output);
-                    } else if let Some(job) = machine.poll_job() {
+                    } else if let Some(jobs) = machine.poll_jobs(JOB_CHUNK_COST) {
                         let delay = draw_delay(&mut self.rng, self.plan.max_job_delay);
-                        self.schedule_node_event(delay, index, NodeEvent::JobFinished(job.run()));
+                        let event = NodeEvent::JobsFinished(coordinator::Job::run_batch(jobs));
+                        self.schedule_node_event(delay, index, event);
                     } else {
                         break machine.get_next_timeout();
                     }

@@ -42,9 +42,21 @@ impl RoundBatch {
         Self { class, requests }
     }
 
+    pub fn get_first_round(&self) -> Option<&SignRequest> {
+        Some(&self.requests.first()?.first)
+    }
+
     /// Returns `None` if the batch is empty.
     pub fn get_descriptor_hash(&self) -> Option<Hash> {
-        Some(self.requests.first()?.first.descriptor_hash)
+        Some(self.get_first_round()?.descriptor_hash)
+    }
+
+    /// Returns whether both batches hold one request, and the same.
+    pub fn has_same_request(&self, other: &Self) -> bool {
+        matches!(
+            (&self.requests[..], &other.requests[..]),
+            ([own], [other]) if own.can_append(&other.first)
+        )
     }
 
     /// Returns at most [`MAX_BATCH_ROUND_COUNT`] rounds, and only those of the first one's group.
@@ -89,49 +101,6 @@ struct FurtherPackage {
 }
 
 impl SignBatch {
-    /// Merges the leading `Sign` messages of one request, if there are several. Returns the batch
-    /// and the number of messages that it replaces.
-    pub fn merge_messages<'a>(
-        messages: impl Iterator<Item = &'a CoordinatorToSigner>,
-    ) -> Option<(CoordinatorToSigner, usize)> {
-        let mut requests =
-            messages
-                .take(MAX_BATCH_PACKAGE_COUNT)
-                .map_while(|message| match message {
-                    CoordinatorToSigner::Sign(request) => Some(&**request),
-                    _ => None,
-                });
-        let get_shared_fields = |request: &'a SignRequest| {
-            (
-                request.request_id,
-                request.descriptor_hash,
-                request.authorization,
-                &request.statement,
-            )
-        };
-        let first = requests.next()?;
-        let further_packages: Vec<_> = requests
-            .take_while(|request| get_shared_fields(request) == get_shared_fields(first))
-            .map(|request| FurtherPackage {
-                round_id: request.round_id,
-                commitments: request.commitments.clone(),
-                challenge: request.challenge,
-                header_signature: request.header_signature,
-            })
-            .collect();
-        let message_count = 1 + further_packages.len();
-        (message_count > 1).then(|| {
-            let batch = Self {
-                first: first.clone(),
-                further_packages,
-            };
-            (
-                CoordinatorToSigner::SignBatch(Box::new(batch)),
-                message_count,
-            )
-        })
-    }
-
     fn can_append(&self, round: &SignRequest) -> bool {
         let first = &self.first;
         1 + self.further_packages.len() < MAX_BATCH_PACKAGE_COUNT

@@ -11,8 +11,8 @@ use crate::{
 /// The hiding and the binding commitment, each divided by the cofactor.
 pub type WireCommitment = [[u8; 32]; 2];
 
-/// The most unused nonces that a signer holds for one link.
-pub const MAX_POOL_SIZE: usize = 1024;
+/// The most unused nonces that a signer holds for one link. One of release 0.3.0 holds 1,024.
+pub const MAX_POOL_SIZE: usize = 4096;
 
 /// The most replies in one [`SignerToCoordinator::Replies`].
 pub const MAX_BATCH_REPLY_COUNT: usize = 256;

@@ -2,23 +2,20 @@
 
 use std::collections::BTreeSet;
 
-use frostproof_protocol::wire::{CoordinatorToSigner, SignBatch, SignRequest};
+use frostproof_protocol::wire::{CoordinatorToSigner, RoundBatch, SignRequest, TrafficClass};
 use frostproof_signer::fixture::create_statement;
 
 use super::*;
 
 fn merge_requests(requests: &[SignRequest]) -> Option<(CoordinatorToSigner, usize)> {
-    let messages = requests
-        .iter()
-        .cloned()
-        .map(Box::new)
-        .map(CoordinatorToSigner::Sign);
-    let messages = Vec::from_iter(messages);
-    let (batch, message_count) = SignBatch::merge_messages(messages.iter())?;
+    let rounds = RoundBatch::new(TrafficClass::Single, requests.to_vec());
+    let batch = rounds.split_by_request().remove(0);
     let CoordinatorToSigner::SignBatch(packages) = batch.clone() else {
-        panic!("expected SignBatch, got {batch:?}");
+        return None;
     };
-    assert_eq!(packages.into_requests(), requests[..message_count]);
+    let packages = packages.into_requests();
+    let message_count = packages.len();
+    assert_eq!(packages, requests[..message_count]);
     Some((batch, message_count))
 }
 

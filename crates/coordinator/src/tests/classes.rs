@@ -1,0 +1,78 @@
+//! Single requests beside releases and backfill, and the batches of those.
+
+use frostproof_protocol::wire::TrafficClass;
+
+use super::{
+    network::{Cryptography, Network, create_single_set_config, ms},
+    scripted_signer::Behavior,
+};
+use crate::{AttemptKind, SchedulingConfig, requests::MAX_BATCH_SIZE};
+
+/// All groups have the same members, whose pools have the size of a real signer's.
+fn start_model(group_count: usize) -> Network {
+    let config = SchedulingConfig {
+        pool_size: 128,
+        ..create_single_set_config()
+    };
+    let mut network = Network::with_groups(config, group_count, 15, Cryptography::Modelled);
+    network.set_round_trip(0..5, ms(1));
+    network.start();
+    network
+}
+
+#[test]
+fn batches_of_a_release_share_their_members_and_spread_over_the_group() {
+    let mut network = start_model(1);
+    network.submit_batch(0, TrafficClass::Release, 4 * MAX_BATCH_SIZE);
+    network.wait_until_signed();
+    let mut masks = Vec::from_iter(network.list_attempts().iter().map(|attempt| attempt.1));
+    masks.dedup();
+    assert!(masks.len() <= 5, "{} selections", masks.len());
+    assert!(
+        network
+            .signers
+            .iter()
+            .all(|signer| signer.package_count > 0)
+    );
+}
+
+#[test]
+fn silent_member_costs_a_release_little_more_than_a_round_trip() {
+    for behavior in [Behavior::Silent, Behavior::WithholdShares] {
+        for signer_index in [0, 14] {
+            let mut network = start_model(1);
+            network.set_behavior(signer_index..signer_index + 1, behavior);
+            let release = network.submit_batch(0, TrafficClass::Release, 125);
+            network.wait_until_signed();
+            let latency = network.get_max_latency(release);
+            assert!(
+                latency < ms(230),
+                "{behavior:?}, {signer_index}: {latency:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn backfill_of_many_groups_leaves_commitments_to_single_requests_and_releases() {
+    let mut network = start_model(41);
+    for group_index in 1..=40 {
+        network.submit_batch(group_index, TrafficClass::Backfill, 100);
+    }
+    network.run_for(ms(300));
+    let single_index = network.submit_requests(0, 1).start;
+    let submitted_at = network.now;
+    let release = network.submit_batch(0, TrafficClass::Release, 200);
+    network.wait_until_signed();
+    let request_id = network.requests[single_index].dispatch.request_id;
+    assert!(network.events.iter().any(|(time, event)| {
+        matches!(event, crate::Event::AttemptStarted { request_id: id, .. } if *id == request_id)
+            && *time == submitted_at
+    }));
+    let latency = network.get_max_latency(release);
+    assert!(latency < ms(300), "{latency:?}");
+    assert_eq!(
+        network.get_metrics().attempts[AttemptKind::Retry as usize].get(),
+        0
+    );
+}
