@@ -5,7 +5,7 @@
 //! GPU", 2018). That needs a quarter of the products of AVX2's 32-bit multiplier.
 #![allow(unsafe_code)]
 
-use std::arch::x86_64::*;
+use std::arch::{asm, x86_64::*};
 use std::mem::transmute;
 
 use super::{Cpu, Half, LANE_COUNT, Mask, Vector, map_indices};
@@ -49,6 +49,60 @@ const CORRECTIONS: [u64; 5] = {
     corrections
 };
 
+/// The columns of four products.
+///
+/// The methods use assembly, because LLVM computes all products before it adds any, and so spills them all.
+struct Columns([__m256i; 10]);
+
+impl Columns {
+    /// Adds the remainder of `a` * `b` to column `index`, and the quotient to the next column.
+    #[inline]
+    #[target_feature(enable = "avx2,fma")]
+    fn add_product(&mut self, index: usize, a: __m256d, b: __m256d) {
+        // SAFETY: the instructions touch only the listed registers.
+        unsafe {
+            asm!(
+                "vmovapd {product}, {high_offset}",
+                "vfmadd231pd {product}, {a}, {b}",
+                "vpaddq {high}, {high}, {product}",
+                "vsubpd {product}, {both_offsets}, {product}",
+                "vfmadd231pd {product}, {a}, {b}",
+                "vpaddq {low}, {low}, {product}",
+                a = in(ymm_reg) a,
+                b = in(ymm_reg) b,
+                high_offset = in(ymm_reg) _mm256_set1_pd(HIGH_OFFSET),
+                both_offsets = in(ymm_reg) _mm256_set1_pd(HIGH_OFFSET + LOW_OFFSET),
+                low = inout(ymm_reg) self.0[index],
+                high = inout(ymm_reg) self.0[index + 1],
+                product = out(ymm_reg) _,
+                options(nomem, nostack, preserves_flags),
+            );
+        }
+    }
+
+    /// Returns limb `index` of the product, using 2^255 = 19.
+    #[inline]
+    #[target_feature(enable = "avx2,fma")]
+    fn fold_limb(&self, index: usize) -> __m256i {
+        let correction = _mm256_set1_epi64x(CORRECTIONS[index] as i64);
+        let mut limb = _mm256_add_epi64(self.0[index], correction);
+        // SAFETY: the instructions touch only the listed registers.
+        unsafe {
+            asm!(
+                "vpaddq {limb}, {limb}, {high}",
+                "vpaddq {high}, {high}, {high}",
+                "vpaddq {limb}, {limb}, {high}",
+                "vpsllq {high}, {high}, 3",
+                "vpaddq {limb}, {limb}, {high}",
+                limb = inout(ymm_reg) limb,
+                high = inout(ymm_reg) self.0[index + 5] => _,
+                options(nomem, nostack, preserves_flags),
+            );
+        }
+        limb
+    }
+}
+
 #[inline]
 #[target_feature(enable = "avx2,fma")]
 fn convert_limbs(limbs: &[Avx2Vector; 5], half_index: usize) -> [__m256d; 5] {
@@ -59,75 +113,49 @@ fn convert_limbs(limbs: &[Avx2Vector; 5], half_index: usize) -> [__m256d; 5] {
     })
 }
 
-/// Adds the remainder of `a` * `b` to column `index`, and the quotient to the next column.
-#[inline]
-#[target_feature(enable = "avx2,fma")]
-fn add_product(columns: &mut [__m256i; 10], index: usize, a: __m256d, b: __m256d) {
-    let high = _mm256_fmadd_pd(a, b, _mm256_set1_pd(HIGH_OFFSET));
-    let negated_high = _mm256_sub_pd(_mm256_set1_pd(HIGH_OFFSET + LOW_OFFSET), high);
-    let low = _mm256_fmadd_pd(a, b, negated_high);
-    columns[index] = _mm256_add_epi64(columns[index], _mm256_castpd_si256(low));
-    columns[index + 1] = _mm256_add_epi64(columns[index + 1], _mm256_castpd_si256(high));
-}
-
-/// Folds ten columns into five, using 2^255 = 19.
-#[inline]
-#[target_feature(enable = "avx2,fma")]
-fn fold_columns(columns: &[__m256i; 10], output: &mut [Avx2Vector; 5], half_index: usize) {
-    for (index, limb) in output.iter_mut().enumerate() {
-        let high = columns[index + 5];
-        let tripled = _mm256_add_epi64(_mm256_add_epi64(high, high), high);
-        let correction = _mm256_set1_epi64x(CORRECTIONS[index] as i64);
-        limb.0[half_index] = _mm256_add_epi64(
-            _mm256_add_epi64(columns[index], correction),
-            _mm256_add_epi64(tripled, _mm256_slli_epi64::<4>(high)),
-        );
-    }
-}
-
 /// Out of line, or a point addition would not fit the cache of decoded instructions.
 #[inline(never)]
 #[target_feature(enable = "avx2,fma")]
-fn multiply_limbs(a: &[Avx2Vector; 5], b: &[Avx2Vector; 5]) -> [Avx2Vector; 5] {
-    let mut output = [Avx2Vector([_mm256_setzero_si256(); 2]); 5];
-    for half_index in [0, 1] {
+fn multiply_limbs(a: &[Avx2Vector; 5], b: &[Avx2Vector; 5], output: &mut [Avx2Vector; 5]) {
+    map_indices!([0, 1], |half_index| {
         let (a, b) = (convert_limbs(a, half_index), convert_limbs(b, half_index));
-        let mut columns = [_mm256_setzero_si256(); 10];
+        let mut columns = Columns([_mm256_setzero_si256(); 10]);
         map_indices!([0, 1, 2, 3, 4, 5, 6, 7, 8], |index| {
             map_indices!([0, 1, 2, 3, 4], |i| {
                 if let Some(factor) = b.get(usize::wrapping_sub(index, i)) {
-                    add_product(&mut columns, index, a[i], *factor);
+                    columns.add_product(index, a[i], *factor);
                 }
             });
         });
-        fold_columns(&columns, &mut output, half_index);
-    }
-    output
+        map_indices!([0, 1, 2, 3, 4], |i| output[i].0[half_index] =
+            columns.fold_limb(i));
+    });
 }
 
 #[inline(never)]
 #[target_feature(enable = "avx2,fma")]
-fn square_limbs(limbs: &[Avx2Vector; 5]) -> [Avx2Vector; 5] {
-    let mut output = [Avx2Vector([_mm256_setzero_si256(); 2]); 5];
-    for half_index in [0, 1] {
+fn square_limbs(limbs: &[Avx2Vector; 5], output: &mut [Avx2Vector; 5]) {
+    map_indices!([0, 1], |half_index| {
         let limbs = convert_limbs(limbs, half_index);
-        let mut columns = [_mm256_setzero_si256(); 10];
+        let mut columns = Columns([_mm256_setzero_si256(); 10]);
         map_indices!([0, 1, 2, 3], |i| {
             map_indices!([1, 2, 3, 4], |j| {
                 if j > i {
-                    add_product(&mut columns, i + j, limbs[i], limbs[j]);
+                    columns.add_product(i + j, limbs[i], limbs[j]);
                 }
             });
         });
-        for column in &mut columns {
+        for column in &mut columns.0 {
             *column = _mm256_add_epi64(*column, *column);
         }
-        map_indices!([0, 1, 2, 3, 4], |i| {
-            add_product(&mut columns, 2 * i, limbs[i], limbs[i])
-        });
-        fold_columns(&columns, &mut output, half_index);
-    }
-    output
+        map_indices!([0, 1, 2, 3, 4], |i| columns.add_product(
+            2 * i,
+            limbs[i],
+            limbs[i]
+        ));
+        map_indices!([0, 1, 2, 3, 4], |i| output[i].0[half_index] =
+            columns.fold_limb(i));
+    });
 }
 
 // SAFETY (each block from here on): `self` or a vector proves that the features are present, and
@@ -159,13 +187,18 @@ impl Cpu for Avx2 {
     }
 
     #[inline(always)]
-    fn multiply_limbs(self, a: &[Avx2Vector; 5], b: &[Avx2Vector; 5]) -> [Avx2Vector; 5] {
-        unsafe { multiply_limbs(a, b) }
+    fn multiply_limbs(
+        self,
+        a: &[Avx2Vector; 5],
+        b: &[Avx2Vector; 5],
+        output: &mut [Avx2Vector; 5],
+    ) {
+        unsafe { multiply_limbs(a, b, output) }
     }
 
     #[inline(always)]
-    fn square_limbs(self, limbs: &[Avx2Vector; 5]) -> [Avx2Vector; 5] {
-        unsafe { square_limbs(limbs) }
+    fn square_limbs(self, limbs: &[Avx2Vector; 5], output: &mut [Avx2Vector; 5]) {
+        unsafe { square_limbs(limbs, output) }
     }
 }
 

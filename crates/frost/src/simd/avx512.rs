@@ -68,7 +68,12 @@ impl Cpu for Avx512 {
     }
 
     #[inline(always)]
-    fn multiply_limbs(self, a: &[Avx512Vector; 5], b: &[Avx512Vector; 5]) -> [Avx512Vector; 5] {
+    fn multiply_limbs(
+        self,
+        a: &[Avx512Vector; 5],
+        b: &[Avx512Vector; 5],
+        output: &mut [Avx512Vector; 5],
+    ) {
         // A high half starts at bit 52 of its column, which is bit 1 of the next column.
         let mut columns = [self.splat(0); 10];
         for i in 0..5 {
@@ -84,11 +89,11 @@ impl Cpu for Avx512 {
                 columns[i + j] = columns[i + j].add_product_low(a[i], b[j]);
             }
         }
-        self.fold_columns(columns)
+        *output = self.fold_columns(columns);
     }
 
     #[inline(always)]
-    fn square_limbs(self, limbs: &[Avx512Vector; 5]) -> [Avx512Vector; 5] {
+    fn square_limbs(self, limbs: &[Avx512Vector; 5], output: &mut [Avx512Vector; 5]) {
         // Partial products are grouped by their weight: 1, 2 or 4. Separate accumulators cost
         // more additions than in `multiply_limbs`, but chains of squarings are bound by latency.
         let mut single = [self.splat(0); 10];
@@ -109,7 +114,7 @@ impl Cpu for Avx512 {
             double[index] = double[index].add(quadruple[index].shift_left(1));
             single[index] = single[index].add(double[index].shift_left(1));
         }
-        self.fold_columns(single)
+        *output = self.fold_columns(single);
     }
 }
 

@@ -55,10 +55,15 @@ pub trait Cpu: Copy + Debug {
     /// Multiplies elements of GF(2^255 - 19) in five limbs of radix 2^51, lane by lane.
     ///
     /// Each input limb must be below 2^51 + 2^18. Each output limb is below 2^59.
-    fn multiply_limbs(self, a: &[Self::Vector; 5], b: &[Self::Vector; 5]) -> [Self::Vector; 5];
+    fn multiply_limbs(
+        self,
+        a: &[Self::Vector; 5],
+        b: &[Self::Vector; 5],
+        output: &mut [Self::Vector; 5],
+    );
 
     /// Like `multiply_limbs` with equal operands.
-    fn square_limbs(self, limbs: &[Self::Vector; 5]) -> [Self::Vector; 5];
+    fn square_limbs(self, limbs: &[Self::Vector; 5], output: &mut [Self::Vector; 5]);
 
     #[inline(always)]
     fn splat(self, value: u64) -> Self::Vector {

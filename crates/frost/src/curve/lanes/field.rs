@@ -252,17 +252,22 @@ impl<C: Cpu> Reduced<C> {
     }
 
     #[inline(always)]
-    pub fn square(self) -> Wide<C> {
-        Wide::new(self.get_cpu().square_limbs(&self.0))
+    pub fn square(&self) -> Wide<C> {
+        let mut limbs = [self.get_cpu().splat(0); 5];
+        self.get_cpu().square_limbs(&self.0, &mut limbs);
+        Wide::new(limbs)
     }
 }
 
-impl<C: Cpu> Mul for Reduced<C> {
+/// The operands are references, because an out-of-line multiplication would need copies of values.
+impl<C: Cpu> Mul for &Reduced<C> {
     type Output = Wide<C>;
 
     #[inline(always)]
     fn mul(self, other: Self) -> Wide<C> {
-        Wide::new(self.get_cpu().multiply_limbs(&self.0, &other.0))
+        let mut product = Wide::new([self.get_cpu().splat(0); 5]);
+        product.set_product(self, other);
+        product
     }
 }
 
@@ -279,6 +284,12 @@ impl<C: Cpu> Wide<C> {
     #[inline(always)]
     pub fn get_cpu(&self) -> C {
         self.limbs[0].get_cpu()
+    }
+
+    /// Overwrites `self` without the copy that an assignment needs.
+    #[inline(always)]
+    pub fn set_product(&mut self, a: &Reduced<C>, b: &Reduced<C>) {
+        a.get_cpu().multiply_limbs(&a.0, &b.0, &mut self.limbs);
     }
 
     /// Propagates all carries by one limb, in parallel. A carry is below 2^13.
@@ -351,7 +362,7 @@ impl<C: Cpu> Sub for Wide<C> {
 pub fn multiply<C: Cpu>(a: &Reduced<C>, b: &Reduced<C>) -> Reduced<C> {
     a.get_cpu().run(
         #[inline(always)]
-        || (*a * *b).reduce(),
+        || (a * b).reduce(),
     )
 }
 
@@ -408,11 +419,11 @@ mod tests {
     fn compare_with_integers(cpu: impl Cpu, a: Limbs, b: Limbs, wide: Limbs) {
         let (x, y) = (Reduced::splat(cpu, a), Reduced::splat(cpu, b));
         let (a, b, p) = (to_integer(a), to_integer(b), to_integer(MODULUS));
-        for product in [x * y, x.square()] {
+        for product in [&x * &y, x.square()] {
             assert!(are_limbs_at_most(&product.limbs, (1 << 59) - 1));
         }
         assert_congruent(x, a);
-        assert_congruent((x * y).reduce(), a * b);
+        assert_congruent((&x * &y).reduce(), a * b);
         assert_congruent(x.square().reduce(), a * a);
         let difference = y.widen() - (x.square() + x.square() + x.square());
         assert_congruent(

@@ -75,7 +75,7 @@ impl<C: Cpu> Points<C> {
             #[inline(always)]
             || {
                 let [x, y, z, t] = self.0;
-                let scaled_t = t.reduce() * Reduced::splat(cpu, TWO_D);
+                let scaled_t = &t.reduce() * &Reduced::splat(cpu, TWO_D);
                 Addends([
                     (y - x).reduce(),
                     (y + x).reduce(),
@@ -92,17 +92,17 @@ impl<C: Cpu> Points<C> {
             #[inline(always)]
             || {
                 let [x, y, z, t] = self.0;
-                let a = (y - x).reduce() * addends.0[0].blend(negative, addends.0[1]);
-                let b = (y + x).reduce() * addends.0[1].blend(negative, addends.0[0]);
+                let a = &(y - x).reduce() * &addends.0[0].blend(negative, addends.0[1]);
+                let b = &(y + x).reduce() * &addends.0[1].blend(negative, addends.0[0]);
                 let (e, h) = ((b - a).reduce(), (b + a).reduce());
-                let d = z.reduce() * addends.0[2];
-                let c = t.reduce() * addends.0[3];
-                self.0[3] = e * h;
+                let d = &z.reduce() * &addends.0[2];
+                let c = &t.reduce() * &addends.0[3];
+                self.0[3].set_product(&e, &h);
                 let (f, g) = ((d - c).reduce(), (d + c).reduce());
                 let (f, g) = (f.blend(negative, g), g.blend(negative, f));
-                self.0[0] = e * f;
-                self.0[1] = g * h;
-                self.0[2] = f * g;
+                self.0[0].set_product(&e, &f);
+                self.0[1].set_product(&g, &h);
+                self.0[2].set_product(&f, &g);
             },
         );
     }
@@ -118,13 +118,13 @@ impl<C: Cpu> Points<C> {
                     let (g, h) = ((yy - xx).reduce(), (xx + yy).reduce());
                     let e = ((x + y).reduce().square() - (xx + yy)).reduce();
                     let zz = z.reduce().square();
-                    self.0[1] = g * h;
+                    self.0[1].set_product(&g, &h);
                     let f = (zz + zz + xx - yy).reduce();
-                    self.0[0] = e * f;
-                    self.0[2] = f * g;
+                    self.0[0].set_product(&e, &f);
+                    self.0[2].set_product(&f, &g);
                     // Only an addition reads T.
                     if remaining_count == 0 {
-                        self.0[3] = e * h;
+                        self.0[3].set_product(&e, &h);
                     }
                 }
             },
@@ -186,7 +186,7 @@ impl<C: Cpu> Addends<C> {
                     x.reduce().widen(),
                     (sum.widen() + difference.widen()).reduce().widen(),
                     z.widen(),
-                    t * factor,
+                    &t * &factor,
                 ])
             },
         )
