@@ -18,13 +18,15 @@ use tokio::sync::SemaphorePermit;
 use crate::applier::SnapshotData;
 use crate::byte_window::ByteWindow;
 use crate::error::CallError;
+use crate::failover::FailoverHandle;
+use crate::log::{ENTRY_BATCH_BYTES, LogStore};
 use crate::membership::RaftNode;
 use crate::peer_table::PeerTable;
 use crate::rpc::{
     Append, CONNECT_TIMEOUT, EncodedRequest, PeerClient, PeerConnection, Request, Response,
 };
 use crate::storage::Storage;
-use crate::types::{Entry, TypeConfig};
+use crate::types::{Entry, LogId, TypeConfig};
 
 /// Includes the notifications of the commit index. At four of either in each millisecond, it covers a
 /// round trip of 250 ms; with fewer, an entry would wait for an earlier one's acknowledgement.
@@ -35,6 +37,7 @@ type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
 pub(crate) struct RaftNetwork {
     pub peers: Arc<PeerTable>,
     pub storage: Arc<Storage>,
+    pub failover: Arc<FailoverHandle>,
 }
 
 impl RaftNetworkFactory<TypeConfig> for RaftNetwork {
@@ -46,6 +49,8 @@ impl RaftNetworkFactory<TypeConfig> for RaftNetwork {
             |node| &node.peer,
         );
         RaftPeer {
+            node_id: target as usize,
+            failover: self.failover.clone(),
             client: self.peers.connect(peer),
             storage: self.storage.clone(),
             incarnation: self.peers.dialer.get_incarnation(),
@@ -63,6 +68,8 @@ impl RaftNetworkFactory<TypeConfig> for RaftNetwork {
 }
 
 pub(crate) struct RaftPeer {
+    node_id: usize,
+    failover: Arc<FailoverHandle>,
     client: Arc<PeerClient>,
     storage: Arc<Storage>,
     incarnation: Option<u128>,
@@ -75,6 +82,8 @@ enum PreparedAppend<'a> {
     Empty(Request),
     Entries {
         first_index: u64,
+        /// As Raft has set it.
+        previous: Option<LogId>,
         reservation: SemaphorePermit<'a>,
         request: EncodedRequest,
     },
@@ -117,8 +126,29 @@ impl RaftPeer {
         }
     }
 
+    /// A new leader assumes that each follower has its whole log, and a conflict would cost its first
+    /// commit a second round trip. So the term's first entry brings those that the follower has not reported.
+    async fn prepend_missing_entries(&self, append: &mut Append) -> Option<()> {
+        let (previous, first) = (append.previous?, append.entries.first()?.log_id);
+        if previous.ballot == first.ballot || first.ballot != append.vote.ballot {
+            return None;
+        }
+        let reported = self.failover.get_peer_last_log_id(self.node_id)?;
+        let entries = {
+            let index = self.storage.log.lock_index();
+            (index.get_log_id(reported.index) == Some(reported)).then_some(())?;
+            LogStore::read_entries(&index, reported.index + 1..first.index, ENTRY_BATCH_BYTES)
+        };
+        let entries = entries.await.ok()?;
+        // They may exceed the limit, and a later leader may have replaced them.
+        (entries.last()?.log_id == previous).then_some(())?;
+        append.previous = Some(reported);
+        append.entries.splice(..0, entries);
+        Some(())
+    }
+
     /// Returns when the window has room for the entries that are not staged at the peer.
-    async fn prepare_append(&self, append: Append) -> PreparedAppend<'_> {
+    async fn prepare_append(&self, mut append: Append) -> PreparedAppend<'_> {
         // One append waits at a time: concurrent waits for the link would end in any order.
         (self.get_append_connection())
             .wait_for_link(CONNECT_TIMEOUT)
@@ -126,6 +156,8 @@ impl RaftPeer {
         let Some(first_index) = append.entries.first().map(|entry| entry.log_id.index) else {
             return PreparedAppend::Empty(Request::Append(append));
         };
+        let previous = append.previous;
+        self.prepend_missing_entries(&mut append).await;
         let request = self.client.staged.build_request(append).await;
         let size_bytes: u64 = match &request {
             Request::Append(append) | Request::AppendStaged(append, _) => {
@@ -135,14 +167,15 @@ impl RaftPeer {
         };
         PreparedAppend::Entries {
             first_index,
+            previous,
             reservation: self.window.reserve_bytes(size_bytes as usize).await,
             request: EncodedRequest::encode_any_request(request).await,
         }
     }
 
     async fn send_append(&self, append: PreparedAppend<'_>) -> RpcResult<AppendResult<TypeConfig>> {
-        let (request, _reservation) = match append {
-            PreparedAppend::Empty(request) => (request.into(), None),
+        let (request, previous, _reservation) = match append {
+            PreparedAppend::Empty(request) => (request.into(), None, None),
             // openraft postpones a purge until the streams below it end, which that of a slow peer never does.
             PreparedAppend::Entries { first_index, .. }
                 if first_index < self.storage.purge_end_index.load(Ordering::Relaxed) =>
@@ -153,14 +186,16 @@ impl RaftPeer {
             PreparedAppend::Entries {
                 request,
                 reservation,
+                previous,
                 ..
-            } => (request, Some(reservation)),
+            } => (request, previous, Some(reservation)),
         };
         let response = self.get_append_connection().call_on_current_link(request);
         match self.check_fence(response.await?)? {
             Response::Appended(log_id) => Ok(Ok(log_id.map(Into::into))),
             Response::Conflict { log_id, hint } => Ok(Err(AppendError::Conflict {
-                log_id: log_id.into(),
+                // A log that lacks a prepended entry's predecessor lacks all later entries too.
+                log_id: previous.unwrap_or(log_id).into(),
                 hint: hint.map(|log_ids| {
                     ConflictHint::new(log_ids.into_iter().map(Into::into).collect())
                 }),

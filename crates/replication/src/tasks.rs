@@ -140,6 +140,7 @@ async fn run_raft(node: &Node) -> Result<(), Error> {
         RaftNetwork {
             peers: node.peers.clone(),
             storage: node.storage.clone(),
+            failover: node.failover.clone(),
         },
         node.storage.log.clone(),
         RaftApplier {

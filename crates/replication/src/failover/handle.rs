@@ -12,6 +12,7 @@ use super::handover::HandoverCause;
 use super::monitor::{ClusterMonitor, convert_to_us};
 use crate::config::ReplicaConfig;
 use crate::heartbeat::Heartbeat;
+use crate::types::LogId;
 
 /// What a client needs to select a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +67,10 @@ impl FailoverHandle {
     /// False for a peer that is silent, whose disk is full or blocked, or that reaches no majority.
     pub fn can_peer_lead(&self, node_id: usize) -> bool {
         (self.monitor.lock().get_peer_state(node_id)).is_some_and(|state| state.can_lead)
+    }
+
+    pub fn get_peer_last_log_id(&self, node_id: usize) -> Option<LogId> {
+        self.monitor.lock().get_peer_state(node_id)?.last_log_id
     }
 
     pub fn handle_succession(&self) {

@@ -369,6 +369,7 @@ async fn appends_that_wait_for_a_link_arrive_in_order() {
     let mut network = RaftNetwork {
         peers: node.peers.clone(),
         storage: node.storage.clone(),
+        failover: node.failover.clone(),
     };
     let mut peer = network.new_client(1, &None).await;
 

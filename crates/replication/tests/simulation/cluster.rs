@@ -12,6 +12,7 @@ use frostproof_replication::{
     ProposeError, Replica, ReplicaConfig, StateMachine, Status, initialize,
 };
 use frostproof_transport::{Acceptor, BoxedStream, Connector, StreamFuture};
+use futures::FutureExt;
 use tempfile::TempDir;
 use turmoil::Sim;
 use turmoil::net::{TcpListener, TcpStream};
@@ -340,6 +341,11 @@ impl Cluster {
         self.history.borrow_mut().nodes.remove(&index);
     }
 
+    /// Starts an orderly stop.
+    pub fn stop_node(&self, index: usize) {
+        assert!(self.get_replica(index).shutdown().now_or_never().is_none());
+    }
+
     pub fn start_node(&mut self, index: usize) {
         self.sim.bounce(get_node_name(index));
     }
@@ -373,8 +379,12 @@ impl Cluster {
     /// Sets the one-way latency between replica `index` and each other one.
     pub fn set_latency(&self, index: usize, latency: Duration) {
         for other in (0..self.configs.len()).filter(|other| *other != index) {
-            (self.sim).set_link_latency(get_node_name(index), get_node_name(other), latency);
+            self.set_link_latency(index, other, latency);
         }
+    }
+
+    pub fn set_link_latency(&self, first: usize, second: usize, latency: Duration) {
+        (self.sim).set_link_latency(get_node_name(first), get_node_name(second), latency);
     }
 
     /// Returns the longest call that ended on one of `indexes` since the last call of this method.

@@ -6,6 +6,7 @@ mod bandwidth;
 mod cluster;
 mod failover;
 mod partitions;
+mod regions;
 #[path = "../support/mod.rs"]
 mod support;
 

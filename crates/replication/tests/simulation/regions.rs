@@ -1,0 +1,77 @@
+//! Five replicas in three regions, with Raft. All times are simulated, and writes take none.
+
+use std::time::Duration;
+
+use crate::cluster::Cluster;
+
+const SECOND: Duration = Duration::from_secs(1);
+const MILLISECOND: Duration = Duration::from_millis(1);
+const REPLICA_COUNT: usize = 5;
+/// Between the regions 0 and 1, 0 and 2, and 1 and 2. Replica I is in region I modulo 3.
+const ROUND_TRIPS_MS: [u32; 3] = [90, 140, 60];
+/// Heartbeats leave each 10 ms, and the simulator delivers each 2 ms.
+const ROUNDING: Duration = Duration::from_millis(60);
+
+/// Returns once region 1 leads, where the clients are.
+fn launch_regions(seed: u64) -> (Cluster, usize) {
+    let mut cluster = Cluster::new(REPLICA_COUNT, seed);
+    for first in 0..REPLICA_COUNT {
+        for second in 0..first {
+            let round_trip_ms = match (first % 3, second % 3) {
+                (first, second) if first == second => 2,
+                (first, second) => ROUND_TRIPS_MS[first + second - 1],
+            };
+            cluster.set_link_latency(first, second, MILLISECOND * round_trip_ms / 2);
+        }
+    }
+    cluster.assert_all_replicas_serve();
+    submit_calls(&mut cluster, 1, SECOND * 10);
+    let (leader, _) = cluster.wait_for_leader();
+    assert_eq!(leader % 3, 1);
+    (cluster, leader)
+}
+
+fn submit_calls(cluster: &mut Cluster, index: usize, duration: Duration) {
+    for _ in 0..duration.as_millis() / 10 {
+        (0..9).for_each(|_| cluster.get_replica(index).record_call(&[]));
+        cluster.run_for(MILLISECOND * 10);
+    }
+}
+
+#[test]
+fn best_survivor_leads_after_two_and_a_half_round_trips_although_the_others_lack_entries() {
+    let (mut cluster, leader) = launch_regions(20);
+    let raft_term = cluster.get_status(2).term >> 16;
+    (([0, 3]).iter()).for_each(|index| cluster.block_traffic(leader, *index));
+    cluster.run_rounds(leader, 2);
+    [1, 4].iter().for_each(|index| cluster.isolate_node(*index));
+    // The failure timeout, the votes and the first commit. The pre-votes have arrived already.
+    cluster.run_for(MILLISECOND * (50 + 60 + 2 * 140) + ROUNDING);
+    let leading_term = cluster.get_status(2).leading_term;
+    assert_eq!(leading_term.map(|term| term >> 16), Some(raft_term + 1));
+}
+
+#[test]
+fn leader_follows_the_calls_in_one_transfer_of_two_and_a_half_round_trips() {
+    let (mut cluster, _) = launch_regions(21);
+    let raft_term = cluster.get_status(2).term >> 16;
+    cluster.take_longest_wait(&[0]);
+    submit_calls(&mut cluster, 2, SECOND * 4);
+    let leading_term = cluster.get_status(2).leading_term;
+    assert_eq!(leading_term.map(|term| term >> 16), Some(raft_term + 1));
+    // A proposal reaches the old leader after its last entry, and takes a commit at the new one.
+    let wait = cluster.take_longest_wait(&[2]);
+    assert!(wait < MILLISECOND * (30 + 150 + 60) + ROUNDING, "{wait:?}");
+}
+
+#[test]
+fn stopping_leader_transfers_within_its_region() {
+    let (mut cluster, leader) = launch_regions(22);
+    cluster.take_longest_wait(&[0]);
+    cluster.stop_node(leader);
+    cluster.run_for(SECOND);
+    let successor = 5 - leader;
+    assert!(cluster.get_status(successor).leading_term.is_some());
+    let wait = cluster.take_longest_wait(&[successor]);
+    assert!(wait < MILLISECOND * (120 + 90) + ROUNDING, "{wait:?}");
+}
