@@ -13,6 +13,10 @@ use crate::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat};
 const LOSS_PENALTY: Duration = Duration::from_millis(8 * 200);
 /// Above the median, because a starved process answers at once whenever it does run.
 const ROUND_TRIP_PERCENTILE: usize = 67;
+/// This many samples in a row prove that the path has become longer. Those after a stall fall to the usual value at once.
+const STEP_SAMPLE_COUNT: usize = 5;
+/// A smaller step waits for the percentile, since a peak of the load can look alike.
+const MIN_STEP: Duration = HEARTBEAT_INTERVAL.saturating_mul(STEP_SAMPLE_COUNT as u32);
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 
 pub(super) struct PeerMonitor {
@@ -79,10 +83,12 @@ impl PeerMonitor {
         (self.last_tick_at, self.is_connected) = (now, is_connected);
         self.clock.advance(now);
         let round_trip = self.round_trips.iter().min().unwrap_or_default();
-        self.min_round_trip = round_trip;
+        let recent = self.round_trips.iter().rev().take(STEP_SAMPLE_COUNT).min();
+        self.min_round_trip =
+            (recent.filter(|recent| *recent > round_trip + MIN_STEP)).unwrap_or(round_trip);
         self.base_round_trip = match is_leader && self.round_trips.is_full() {
             true => self.base_round_trip.min(round_trip),
-            false => round_trip,
+            false => self.min_round_trip,
         };
         self.detector.set_round_trip(round_trip);
         // Few gaps have been seen after a start, so the timeout is at its maximum for one window,
@@ -94,7 +100,7 @@ impl PeerMonitor {
         self.is_heard = self.detector.get_silence(self.clock.get_time(now)) < timeout;
     }
 
-    /// Of the last window in which the peer answered.
+    /// Of the last window in which the peer answered, or since a step within it.
     pub fn get_min_round_trip(&self) -> Duration {
         self.min_round_trip
     }
@@ -147,6 +153,6 @@ impl PeerMonitor {
         self.get_heartbeat()?;
         let round_trip = self.round_trips.get_percentile(ROUND_TRIP_PERCENTILE)?;
         let loss_count = self.get_link_loss_count().min(max_loss_count);
-        Some(round_trip + LOSS_PENALTY / WINDOW_SIZE as u32 * loss_count)
+        Some(round_trip.max(self.min_round_trip) + LOSS_PENALTY / WINDOW_SIZE as u32 * loss_count)
     }
 }

@@ -285,7 +285,7 @@ fn leader_leaves_a_degraded_region_and_returns_once_it_is_stable() {
     for added_ms in [Some(150), Some(200), None] {
         let mut cluster = Cluster::start_reference();
         cluster.fault = Some((1, added_ms));
-        cluster.run_for(SECOND);
+        cluster.run_for(SECOND * 45 / 100);
         assert_eq!(cluster.get_leader_region(), 2, "{added_ms:?}");
         cluster.run_for(SECOND * 5);
         cluster.fault = None;

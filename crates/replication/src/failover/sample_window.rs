@@ -20,7 +20,7 @@ impl<T: Copy + Ord> SampleWindow<T> {
         self.0.push_back(sample);
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = T> {
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = T> {
         self.0.iter().copied()
     }
 
