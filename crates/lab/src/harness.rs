@@ -279,6 +279,12 @@ impl Harness {
             .with_context(|| format!("cannot restore {}", data_dir.display()))
     }
 
+    /// Sends SIGTERM, and does not wait for the exit.
+    pub fn terminate_node(&self, name: &str) -> Result<()> {
+        self.sample_usage(|node| node.name == name);
+        self.supervise(|supervisor| supervisor.send_signal(name, Signal::TERM))
+    }
+
     pub fn pause_node(&self, name: &str) -> Result<()> {
         self.update_conditions(|conditions| conditions.stopped_nodes.insert(name.to_owned()));
         self.supervise(|supervisor| supervisor.send_signal(name, Signal::STOP))

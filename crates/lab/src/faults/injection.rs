@@ -91,6 +91,11 @@ impl Injection<'_> {
         let unix_ms = get_unix_ms();
         match fault.action {
             FaultAction::Kill => harness.kill_node(&node.name)?,
+            FaultAction::Stop => {
+                harness.terminate_node(&node.name)?;
+                sleep_until_unix_ms(self.undo_unix_ms.unwrap_or(self.end_unix_ms)).await;
+                harness.kill_node(&node.name)?;
+            }
             FaultAction::Pause => harness.pause_node(&node.name)?,
             FaultAction::Wipe => harness.wipe_node(&node.name)?,
             FaultAction::Rollback => {

@@ -58,6 +58,8 @@ pub struct Fault {
 pub enum FaultAction {
     /// SIGKILL.
     Kill,
+    /// SIGTERM. A node that still runs at the end of the fault is killed.
+    Stop,
     /// SIGSTOP.
     Pause,
     /// SIGKILL, then an empty data directory.
@@ -117,7 +119,7 @@ pub struct FaultRecord {
 impl FaultAction {
     /// Returns whether the node loses its memory.
     pub fn is_crash(self) -> bool {
-        matches!(self, Self::Kill | Self::Wipe | Self::Rollback)
+        matches!(self, Self::Kill | Self::Stop | Self::Wipe | Self::Rollback)
     }
 }
 

@@ -74,7 +74,7 @@ impl FloorModel<'_> {
             let FaultRecord { fault, unix_ms, .. } = record;
             let is_stopped = matches!(
                 fault.action,
-                FaultAction::Kill | FaultAction::Wipe | FaultAction::Pause
+                FaultAction::Kill | FaultAction::Stop | FaultAction::Wipe | FaultAction::Pause
             );
             let end_unix_ms = (fault.duration_s).map_or(u64::MAX, |duration_s| {
                 unix_ms + (duration_s * 1000.0) as u64

@@ -41,6 +41,7 @@ pub const NAMED_SCENARIOS: &[(&str, &str)] = include_scenarios![
     "failover",
     "zone-failover",
     "slow-machine",
+    "rolling-restart",
     "intermittent-members",
     "hub-cheater",
     "hub-forger",
