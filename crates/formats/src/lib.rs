@@ -17,6 +17,7 @@ mod signature_file;
 mod sshsig;
 mod statement;
 mod subject;
+mod summary;
 
 pub use content::FileContent;
 pub use dsse::{DsseEnvelope, DsseSignature, build_dsse_envelope};
@@ -35,6 +36,7 @@ pub use signature_file::{
 pub use sshsig::FILE_NAMESPACE;
 pub use statement::{
     MAX_COMMENT_BYTES, MAX_LABEL_BYTES, StatementError, build_message, create_next_statement,
-    create_openpgp_statement, create_statement, get_subject_names, validate_statement,
+    create_openpgp_statement, create_statement, validate_statement,
 };
 pub use subject::{NameCheck, get_last_component, is_file_name};
+pub use summary::{Subjects, get_subjects};

@@ -151,22 +151,6 @@ pub fn build_message(statement: &Statement) -> Bytes {
     }
 }
 
-/// Returns the subject names of an in-toto statement; a subject without a name yields `""`.
-///
-/// The list is empty for every other statement, including one that is malformed or ambiguous, so a
-/// policy that restricts names must treat an empty list as a mismatch.
-pub fn get_subject_names(statement: &Statement) -> Vec<String> {
-    let Statement::Dsse {
-        payload_type,
-        payload,
-    } = statement
-    else {
-        return Vec::new();
-    };
-    let subjects = in_toto::parse_subjects(payload_type, payload).unwrap_or_default();
-    subjects.into_iter().map(|subject| subject.name).collect()
-}
-
 /// Builds the statement for a file. `dsse` uses `file_name`, and `sshsig` uses `namespace`.
 ///
 /// They and `minisign` stream `content` in constant memory. A [`StatementError`], such as a `raw`

@@ -15,7 +15,7 @@ const NICE_INCREMENT: i32 = 10;
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     (Builder::new_current_thread()
         .thread_name("background")
-        .on_thread_start(lower_thread_priority)
+        .on_thread_start(|| lower_thread_priority(NICE_INCREMENT))
         .build())
     .expect("a runtime without I/O needs no resources")
 });
@@ -28,12 +28,13 @@ pub fn spawn_background_job<T: Send + 'static>(
     RUNTIME.spawn_blocking(work)
 }
 
-fn lower_thread_priority() {
+/// Affects only the calling thread, and only on Linux.
+pub fn lower_thread_priority(nice_increment: i32) {
     // Elsewhere the priority belongs to the whole process.
     if cfg!(target_os = "linux")
         && let Ok(nice) = getpriority_process(None)
     {
-        let _ = setpriority_process(None, nice + NICE_INCREMENT);
+        let _ = setpriority_process(None, nice + nice_increment);
     }
 }
 

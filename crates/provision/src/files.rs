@@ -264,6 +264,15 @@ pub fn replace_file(path: &Path, access: Access, bytes: &[u8]) -> Result<()> {
     write_atomically(path, access, bytes, |_| Ok(()), |file| file.persist(path)).with_path(path)
 }
 
+/// Like [`replace_file`], with the contents that `write` streams to the temporary file.
+pub fn replace_file_with(
+    path: &Path,
+    access: Access,
+    write: impl FnOnce(&File) -> io::Result<()>,
+) -> io::Result<()> {
+    write_atomically(path, access, &[], write, |file| file.persist(path))
+}
+
 /// Like [`replace_file`], but fails if the file exists.
 pub fn create_file(path: &Path, access: Access, bytes: &[u8]) -> Result<()> {
     write_atomically(

@@ -1,12 +1,12 @@
 //! `frostproof audit`: verifies and searches a signer's audit log, offline.
 
-use std::{collections::VecDeque, path::PathBuf, process::ExitCode};
+use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use frostproof_protocol::{Hash, Name, RequestId};
 use frostproof_signer::audit::{
-    AUDIT_DIRECTORY, Entry, Event, LogSummary, Record, StatementSummary, read_log,
+    self, AUDIT_DIRECTORY, Entry, Event, LogSummary, StatementSummary, TornTail, read_log,
 };
 use jiff::Timestamp;
 
@@ -22,7 +22,7 @@ pub enum Command {
         #[arg(long, value_name = "HASH")]
         expect_hash: Option<Hash>,
     },
-    /// Verify the hash chain, and print the records that match every filter
+    /// Print the records that match every filter, and verify the segments that may hold one
     Search {
         #[command(flatten)]
         log: LogOptions,
@@ -31,6 +31,9 @@ pub enum Command {
         /// Print at most this many records, the newest
         #[arg(long, default_value_t = 1000)]
         limit: usize,
+        /// Read and verify the whole chain, without the index
+        #[arg(long)]
+        full_scan: bool,
     },
 }
 
@@ -51,6 +54,9 @@ pub struct Filter {
     /// Text that a subject name contains; also finds each record whose list of names is incomplete
     #[arg(long)]
     name: Option<String>,
+    /// A whole subject name, or a digest such as sha256:HEX; indexed, unlike --name; also finds incomplete lists
+    #[arg(long, value_name = "TEXT")]
+    subject: Option<String>,
     /// The requester's name in the manifest
     #[arg(long)]
     requester: Option<Name>,
@@ -75,41 +81,33 @@ impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
             Self::Verify { log, expect_hash } => verify_log(&log, expect_hash)?,
-            Self::Search { log, filter, limit } => search_log(&log, &filter, limit)?,
+            Self::Search {
+                log,
+                filter,
+                limit,
+                full_scan,
+            } => search_log(&log, &filter.into(), limit, full_scan)?,
         }
         Ok(ExitCode::SUCCESS)
     }
 }
 
-impl Filter {
-    fn matches_recorded_names(&self, event: &Event) -> bool {
-        let mut names = (event.get_statement().into_iter())
-            .flat_map(|item| item.names.iter().chain(&item.digest));
-        (self.name.as_ref()).is_none_or(|text| names.any(|name| name.contains(text)))
+impl From<Filter> for audit::Filter {
+    fn from(filter: Filter) -> Self {
+        let get_unix_ms = |time: Timestamp| u64::try_from(time.as_millisecond()).unwrap_or(0);
+        Self {
+            group: filter.group,
+            name: filter.name,
+            subject: filter.subject,
+            requester: filter.requester,
+            request_id: filter.request_id,
+            statement_hash: filter.statement_hash,
+            event: filter.event,
+            unix_ms: Some(
+                filter.since.map_or(0, get_unix_ms)..filter.until.map_or(u64::MAX, get_unix_ms),
+            ),
+        }
     }
-
-    fn matches(&self, record: &Record) -> bool {
-        let event = &record.event;
-        let statement = event.get_statement();
-        let unix_ms = record.unix_ms.cast_signed();
-        !matches!(event, Event::Segment { .. })
-            && is_unset_or_equal(self.group.as_ref(), event.get_group())
-            && is_unset_or_equal(
-                self.requester.as_ref(),
-                statement.map(|item| &item.requester),
-            )
-            && is_unset_or_equal(self.request_id, statement.map(|item| item.request_id))
-            && is_unset_or_equal(self.statement_hash, event.get_statement_hash())
-            && is_unset_or_equal(self.event.as_deref(), Some(describe_kind(event)))
-            && (self.matches_recorded_names(event)
-                || statement.is_some_and(StatementSummary::has_incomplete_names))
-            && (self.since).is_none_or(|since| unix_ms >= since.as_millisecond())
-            && (self.until).is_none_or(|until| unix_ms < until.as_millisecond())
-    }
-}
-
-fn is_unset_or_equal<T: PartialEq>(expected: Option<T>, actual: Option<T>) -> bool {
-    expected.is_none() || expected == actual
 }
 
 fn verify_log(log: &LogOptions, expected_hash: Option<Hash>) -> Result<()> {
@@ -132,15 +130,15 @@ fn format_summary(summary: &LogSummary) -> String {
         "The hash chain is intact.\nrecords: {}\nsegments: {}\nlast hash: {}\n",
         summary.record_count, summary.segment_count, summary.head_hash
     );
-    text + &format_notes(summary)
+    text + &format_notes(summary.continues_from, &summary.torn_tails)
 }
 
-fn format_notes(summary: &LogSummary) -> String {
+fn format_notes(continues_from: Option<Hash>, torn_tails: &[TornTail]) -> String {
     let mut text = String::new();
-    if let Some(hash) = summary.continues_from {
+    if let Some(hash) = continues_from {
         text += &format!("note: earlier segments are absent; their last hash must be {hash}\n");
     }
-    for tail in &summary.torn_tails {
+    for tail in torn_tails {
         text += &format!(
             "note: {} ends in {} bytes of an interrupted write, which are not part of the chain\n",
             tail.path.display(),
@@ -150,29 +148,39 @@ fn format_notes(summary: &LogSummary) -> String {
     text
 }
 
-fn search_log(log: &LogOptions, filter: &Filter, limit: usize) -> Result<()> {
-    let mut entries = VecDeque::new();
-    let mut omitted_count = 0_u64;
-    let summary = read_log(&log.data_dir.join(AUDIT_DIRECTORY), |entry| {
-        if filter.matches(&entry.record) {
-            entries.push_back(entry);
-        }
-        if entries.len() > limit {
-            entries.pop_front();
-            omitted_count += 1;
-        }
-    })?;
-    eprint!("{}", format_notes(&summary));
+fn search_log(
+    log: &LogOptions,
+    filter: &audit::Filter,
+    limit: usize,
+    is_full_scan: bool,
+) -> Result<()> {
+    let result = audit::search_log(
+        &log.data_dir.join(AUDIT_DIRECTORY),
+        filter,
+        limit,
+        is_full_scan,
+    )?;
+    let (entries, omitted_count) = (result.entries, result.omitted_count);
+    eprint!(
+        "{}",
+        format_notes(result.continues_from, &result.torn_tails)
+    );
+    for path in &result.damaged_index_paths {
+        eprintln!(
+            "note: {} is damaged, so its segments were read instead; delete it, and the signer rebuilds it",
+            path.display()
+        );
+    }
     let uncertain_count = (entries.iter())
-        .filter(|entry| !filter.matches_recorded_names(&entry.record.event))
+        .filter(|entry| !filter.matches_recorded_subjects(&entry.record.event))
         .count();
     if uncertain_count > 0 {
         eprintln!(
-            "note: {uncertain_count} of these records may not match --name: their lists of names are incomplete"
+            "note: {uncertain_count} of these records may not match --name or --subject: their lists are incomplete"
         );
     }
     if omitted_count > 0 {
-        eprintln!("note: --limit {limit} omits {omitted_count} earlier matches");
+        eprintln!("note: --limit {limit} omits {omitted_count} or more earlier matches");
     }
     log.output.print_result(&entries, || {
         let headings = ["TIME", "EVENT", "GROUP", "STATEMENT", "DETAIL"];
@@ -207,7 +215,7 @@ fn format_row(Entry { record, .. }: &Entry) -> [String; 5] {
     };
     [
         format_time(Some(record.unix_ms)),
-        describe_kind(event).to_owned(),
+        event.get_kind().to_owned(),
         event.get_group().map_or("-".to_owned(), Name::to_string),
         (event.get_statement_hash()).map_or("-".to_owned(), |hash| hash.to_string()),
         detail,
@@ -221,16 +229,4 @@ fn describe_subjects(statement: &StatementSummary) -> String {
         text += &format!(" (incomplete list of {})", statement.name_count);
     }
     text
-}
-
-fn describe_kind(event: &Event) -> &'static str {
-    match event {
-        Event::Segment { .. } => "segment",
-        Event::Signed { .. } => "signed",
-        Event::Declined { .. } => "declined",
-        Event::Repeated { .. } => "repeated",
-        Event::AccusedMember { .. } => "accused_member",
-        Event::Accused { .. } => "accused",
-        Event::Excluded { .. } => "excluded",
-    }
 }

@@ -73,6 +73,13 @@ fn signs_around_declining_members_and_audits_a_log() {
         assert_eq!(search_log(data_dir, filter), [] as [Value; 0]);
     }
     assert_eq!(search_log(data_dir, "--limit 2").len(), 2);
+    let digest = Hash::digest(&fs::read(harness.get_path("package-1")).unwrap());
+    for filter in [
+        &format!("--subject sha256:{digest}"),
+        "--subject package-1 --full-scan",
+    ] {
+        assert_eq!(search_log(data_dir, filter), found);
+    }
 
     let mut config: toml::Table = fs::read_to_string(&node.config).unwrap().parse().unwrap();
     config.extend(toml::toml! { policy.hook = { program = "/bin/echo", arguments = ["deny"] } });

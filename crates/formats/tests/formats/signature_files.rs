@@ -43,7 +43,7 @@ fn in_toto_payload_is_pinned() {
     let expected = r#"{"_type":"https://in-toto.io/Statement/v1","subject":[{"name":"left \"pad\".tgz","digest":{"sha256":"ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"}}],"predicateType":"urn:frostproof:release:v1","predicate":{}}"#;
     let statement = create_statement(Format::Dsse, FILE_NAME, "", CONTENT).unwrap();
     assert_eq!(statement, create_dsse(IN_TOTO_PAYLOAD_TYPE, expected));
-    assert_eq!(get_subject_names(&statement), [FILE_NAME]);
+    assert_eq!(get_subjects(&statement).names, [FILE_NAME]);
 }
 
 #[test]
@@ -158,7 +158,7 @@ fn invalid_statement_names_its_field() {
 fn ambiguous_in_toto_statement_has_no_subject_names() {
     let get_names = |payload: &str| {
         let payload = payload.replacen('{', r#"{"_type":"https://in-toto.io/Statement/v1","#, 1);
-        get_subject_names(&create_dsse(IN_TOTO_PAYLOAD_TYPE, &payload))
+        get_subjects(&create_dsse(IN_TOTO_PAYLOAD_TYPE, &payload)).names
     };
     assert_eq!(get_names(r#"{"subject":[{"name":"a"},{}]}"#), ["a", ""]);
     for payload in [
@@ -194,7 +194,7 @@ fn only_an_in_toto_statement_of_a_known_type_verifies_and_has_names() {
         let bytes = encode_signature_file(&statement, &public_key, &signature);
         let file = SignatureFile::parse(&bytes).unwrap();
         let is_verified = file.verify(&public_key, FILE_NAME, "", CONTENT).is_ok();
-        let has_names = !get_subject_names(&statement).is_empty();
+        let has_names = !get_subjects(&statement).names.is_empty();
         assert_eq!([is_verified, has_names], [is_in_toto; 2], "{statement:?}");
     }
 }
@@ -225,4 +225,23 @@ fn pem_key_may_have_white_space_around_its_lines() {
     let (key, _) = sign_content(Format::Raw);
     let text = encode_public_key(&key, KeyFormat::Pem).replace('\n', " \r\n  ");
     assert_eq!(parse_public_key(&text).unwrap(), key);
+}
+
+#[test]
+fn subjects_have_the_digest_of_the_file_in_each_format() {
+    let sha256 = format!("sha256:{}", frostproof_protocol::Hash::digest(b"abc"));
+    for (format, prefix) in [
+        (Format::Dsse, &*sha256),
+        (Format::Raw, &sha256),
+        (Format::Openpgp, &sha256),
+        (Format::Sshsig, "sha512:ddaf35a193617aba"),
+        (Format::Minisign, "blake2b:ba80a53f981c4d0d"),
+    ] {
+        let statement = create_statement(format, FILE_NAME, "file", &b"abc"[..]).unwrap();
+        let digests = get_subjects(&statement).digests;
+        assert!(
+            matches!(&digests[..], [digest] if digest.starts_with(prefix)),
+            "{digests:?}"
+        );
+    }
 }

@@ -1,10 +1,14 @@
 //! Decides P10, from a signer's envelopes and its audit log.
 
-use std::{fs, io::ErrorKind, path::Path};
+use std::{
+    fs,
+    io::{ErrorKind, Read},
+    path::Path,
+};
 
 use anyhow::{Context, Result};
 use frostproof::cluster::{Cluster, Node};
-use frostproof_signer::audit::AUDIT_DIRECTORY;
+use frostproof_signer::audit::{AUDIT_DIRECTORY, open_segment_file};
 use serde::Deserialize;
 
 use super::{CheckReport, NodeRecords, Promise};
@@ -55,12 +59,13 @@ pub(super) fn read_audit_records(data_dir: &Path) -> Result<Vec<AuditRecord>> {
     let mut records = Vec::new();
     for segment in segments {
         let path = segment?.path();
-        if path
-            .extension()
-            .is_some_and(|extension| extension == "jsonl")
-        {
-            let bytes =
-                fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        if (path.extension()).is_some_and(|extension| extension == "jsonl" || extension == "zst") {
+            // A running signer may have compressed the segment since the listing.
+            let mut bytes = Vec::new();
+            (open_segment_file(&path))
+                .or_else(|_| open_segment_file(&path.with_added_extension("zst")))
+                .and_then(|mut reader| reader.read_to_end(&mut bytes))
+                .with_context(|| format!("cannot read {}", path.display()))?;
             let lines = bytes.split(|byte| *byte == b'\n');
             let lines = lines.filter_map(|line| serde_json::from_slice(line).ok());
             records.extend(lines.map(

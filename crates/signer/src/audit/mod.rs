@@ -1,15 +1,25 @@
 //! The hash-chained audit log. `docs/signer.md` specifies its format.
 
+mod archive;
+#[cfg(test)]
+pub(crate) mod archive_tests;
+mod index;
+mod index_file;
 mod reader;
 mod record;
+mod search;
 mod segment;
 mod segment_file;
 #[cfg(test)]
 mod tests;
 mod writer;
 
+pub(crate) use archive::archive_segments;
+pub(crate) use reader::read_last_headers;
 pub use reader::{AuditError, Entry, LogSummary, TornTail, read_log};
 pub use record::{AUDIT_LOG_VERSION, Event, Record, StatementSummary};
+pub use search::{Filter, SearchResult, search_log};
+pub use segment::open_segment_file;
 pub(crate) use writer::LogWriter;
 
 /// The log's directory within `data_dir`.

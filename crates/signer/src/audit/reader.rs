@@ -1,17 +1,21 @@
 //! Reads and verifies a whole audit log.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
-    io::{self, BufReader},
+    io::{self, BufRead, BufReader, ErrorKind},
     path::{Path, PathBuf},
 };
 
-use frostproof_protocol::Hash;
-use serde::Serialize;
+use frostproof_protocol::{Hash, RoundHeader, Signed};
+use serde::{Deserialize, Serialize};
 
 use super::{
     AUDIT_LOG_VERSION, Record,
-    segment::{INITIAL_HASH, SegmentScanner, Tail, get_segment_path, list_segments},
+    segment::{
+        INITIAL_HASH, SegmentScanner, Tail, get_archive_path, get_segment_path, list_segments,
+        open_segment_file,
+    },
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -66,15 +70,30 @@ pub struct LogSummary {
     pub torn_tails: Vec<TornTail>,
 }
 
+/// What [`read_segment`] learns beside the entries.
+pub(super) struct SegmentSummary {
+    pub path: PathBuf,
+    pub previous_hash: Hash,
+    pub head_hash: Hash,
+    pub record_count: usize,
+    pub torn_tail: Option<TornTail>,
+}
+
+impl SegmentSummary {
+    pub fn check_predecessor(&self, head_hash: Hash) -> Result<(), AuditError> {
+        match self.previous_hash == head_hash {
+            true => Ok(()),
+            false => Err(AuditError::Gap {
+                path: self.path.clone(),
+                expected: head_hash,
+                actual: self.previous_hash,
+            }),
+        }
+    }
+}
+
 /// Passes each entry of the log in `directory` to `visit`, and stops at the first inconsistency.
 pub fn read_log(directory: &Path, mut visit: impl FnMut(Entry)) -> Result<LogSummary, AuditError> {
-    let indexes = list_segments(directory).map_err(|cause| AuditError::Read {
-        path: directory.to_owned(),
-        cause,
-    })?;
-    if indexes.is_empty() {
-        return Err(AuditError::Empty(directory.to_owned()));
-    }
     let mut summary = LogSummary {
         segment_count: 0,
         record_count: 0,
@@ -82,23 +101,80 @@ pub fn read_log(directory: &Path, mut visit: impl FnMut(Entry)) -> Result<LogSum
         head_hash: INITIAL_HASH,
         torn_tails: Vec::new(),
     };
-    for index in indexes {
-        read_segment(get_segment_path(directory, index), &mut summary, &mut visit)?;
+    for index in list_live_segments(directory)?.into_keys() {
+        let segment = read_segment(directory, index, &mut visit)?;
+        if summary.segment_count > 0 {
+            segment.check_predecessor(summary.head_hash)?;
+        } else if segment.previous_hash != INITIAL_HASH {
+            summary.continues_from = Some(segment.previous_hash);
+        }
+        summary.segment_count += 1;
+        summary.record_count += segment.record_count;
+        summary.head_hash = segment.head_hash;
+        summary.torn_tails.extend(segment.torn_tail);
     }
     Ok(summary)
 }
 
-fn read_segment(
+/// Like [`list_segments`], beside a running signer. The result is not empty.
+pub(super) fn list_live_segments(directory: &Path) -> Result<BTreeMap<u64, bool>, AuditError> {
+    let list = || {
+        list_segments(directory).map_err(|cause| AuditError::Read {
+            path: directory.to_owned(),
+            cause,
+        })
+    };
+    let mut segments = list()?;
+    let (Some(&first), Some(&last)) = (segments.keys().next(), segments.keys().next_back()) else {
+        return Err(AuditError::Empty(directory.to_owned()));
+    };
+    // A listing can miss both names of a segment that is being compressed.
+    if first != 1 || last != segments.len() as u64 {
+        segments.append(&mut list()?);
+    }
+    Ok(segments)
+}
+
+/// Verifies one segment or its archive, and passes its entries to `visit`.
+pub(super) fn read_segment(
+    directory: &Path,
+    index: u64,
+    visit: impl FnMut(Entry),
+) -> Result<SegmentSummary, AuditError> {
+    // The archive exists before the segment is deleted.
+    let path = get_segment_path(directory, index);
+    let (path, opened) = match File::open(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            let path = get_archive_path(directory, index);
+            let opened = open_segment_file(&path).map(|reader| (reader, None));
+            (path, opened)
+        }
+        result => {
+            let opened = result.and_then(|file| {
+                let reader: Box<dyn BufRead> = Box::new(BufReader::new(file.try_clone()?));
+                Ok((reader, Some(file)))
+            });
+            (path, opened)
+        }
+    };
+    match opened {
+        Ok((reader, plain_file)) => scan_segment(path, reader, plain_file, visit),
+        Err(cause) => Err(AuditError::Read { path, cause }),
+    }
+}
+
+fn scan_segment(
     path: PathBuf,
-    summary: &mut LogSummary,
-    visit: &mut impl FnMut(Entry),
-) -> Result<(), AuditError> {
+    reader: impl BufRead,
+    plain_file: Option<File>,
+    mut visit: impl FnMut(Entry),
+) -> Result<SegmentSummary, AuditError> {
     let create_read_error = |cause| AuditError::Read {
         path: path.clone(),
         cause,
     };
-    let file = File::open(&path).map_err(create_read_error)?;
-    let mut scanner = SegmentScanner::new(BufReader::new(file));
+    let mut scanner = SegmentScanner::new(reader);
+    let mut previous_hash = INITIAL_HASH;
     while let Some(json) = scanner.read_record().map_err(create_read_error)? {
         let record = serde_json::from_str(json);
         if let Some(header) = scanner.header.take() {
@@ -106,16 +182,7 @@ fn read_segment(
                 let version = header.version;
                 return Err(AuditError::Version { path, version });
             }
-            let (expected, actual) = (summary.head_hash, header.previous_hash);
-            if actual != expected && summary.segment_count == 0 {
-                summary.continues_from = Some(actual);
-            } else if actual != expected {
-                return Err(AuditError::Gap {
-                    path,
-                    expected,
-                    actual,
-                });
-            }
+            previous_hash = header.previous_hash;
         }
         let (hash, line) = (scanner.head_hash, scanner.line_count);
         match record {
@@ -123,9 +190,18 @@ fn read_segment(
             Err(cause) => return Err(AuditError::Malformed { path, line, cause }),
         }
     }
-    match scanner.classify_tail().map_err(create_read_error)? {
-        Tail::Padding => {}
-        Tail::Torn { byte_count } => summary.torn_tails.push(TornTail { path, byte_count }),
+    let mut tail = scanner.classify_tail().map_err(create_read_error)?;
+    if let Some(file) = plain_file
+        && scanner.has_grown(file).map_err(create_read_error)?
+    {
+        tail = Tail::Padding;
+    }
+    let torn_tail = match tail {
+        Tail::Padding => None,
+        Tail::Torn { byte_count } => Some(TornTail {
+            path: path.clone(),
+            byte_count,
+        }),
         Tail::Truncated => {
             let line = scanner.line_count;
             return Err(AuditError::Truncated { path, line });
@@ -134,9 +210,38 @@ fn read_segment(
             let line = scanner.line_count + 1;
             return Err(AuditError::Modified { path, line });
         }
+    };
+    Ok(SegmentSummary {
+        path,
+        previous_hash,
+        head_hash: scanner.head_hash,
+        record_count: scanner.line_count,
+        torn_tail,
+    })
+}
+
+/// Returns the round headers in the verified lines of the last segment, each with its record's time.
+pub(crate) fn read_last_headers(directory: &Path) -> io::Result<Vec<(u64, Signed<RoundHeader>)>> {
+    #[derive(Deserialize)]
+    struct Headers {
+        unix_ms: u64,
+        #[serde(default)]
+        headers: Vec<Signed<RoundHeader>>,
     }
-    summary.segment_count += 1;
-    summary.record_count += scanner.line_count;
-    summary.head_hash = scanner.head_hash;
-    Ok(())
+    let last_segment = match list_segments(directory) {
+        Err(error) if error.kind() == ErrorKind::NotFound => None,
+        result => result?.pop_last(),
+    };
+    let mut dated_headers = Vec::new();
+    // An archive's headers were saved when its segment was closed.
+    if let Some((index, false)) = last_segment {
+        let reader = open_segment_file(&get_segment_path(directory, index))?;
+        let mut scanner = SegmentScanner::new(reader);
+        while let Some(json) = scanner.read_record()? {
+            if let Ok(Headers { unix_ms, headers }) = serde_json::from_str(json) {
+                dated_headers.extend(headers.into_iter().map(|header| (unix_ms, header)));
+            }
+        }
+    }
+    Ok(dated_headers)
 }

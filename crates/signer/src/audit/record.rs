@@ -1,8 +1,7 @@
 //! What the audit log records.
 
 use frostproof_protocol::{
-    DigestAlgorithm, Format, Hash, Name, PolicyReason, PublicKey, RequestId, RequesterSignature,
-    Statement,
+    Format, Hash, Name, PolicyReason, PublicKey, RequestId, RequesterSignature, RoundHeader, Signed,
 };
 use serde::{Deserialize, Serialize};
 
@@ -71,45 +70,64 @@ pub struct StatementSummary {
     /// The file digest of an `sshsig` statement, as `ALGORITHM:HEX`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub digest: Option<String>,
+    /// The first subject digests, as `ALGORITHM:HEX`. Releases up to 0.3.0 wrote neither these nor their count.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub digests: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub digest_count: Option<usize>,
     pub requester: Name,
     /// Proves to a third party that the requester authorized `statement_hash`.
     pub authorization: RequesterSignature,
     pub request_id: RequestId,
     pub coordinator: Name,
     pub package_hash: Hash,
+    /// Of the rounds that brought the statement, so that one sync serves P6 and P10.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub headers: Vec<Signed<RoundHeader>>,
 }
 
 impl StatementSummary {
-    pub(crate) fn format_digest(statement: &Statement) -> Option<String> {
-        let Statement::Sshsig {
-            hash_algorithm,
-            digest,
-            ..
-        } = statement
-        else {
-            return None;
-        };
-        let algorithm = match hash_algorithm {
-            DigestAlgorithm::Sha256 => "sha256",
-            DigestAlgorithm::Sha512 => "sha512",
-        };
-        Some(format!("{algorithm}:{}", hex::encode(digest)))
-    }
-
     /// Returns whether `names` may lack a subject, or the end of a name.
     pub fn has_incomplete_names(&self) -> bool {
-        let may_be_truncated = |name: &String| name.len() + char::MAX.len_utf8() > MAX_NAME_BYTES;
-        self.name_count > self.names.len() || self.names.iter().any(may_be_truncated)
+        is_incomplete(&self.names, self.name_count)
     }
 
-    pub(crate) fn truncate_names(names: &[String]) -> Vec<String> {
-        (names.iter().take(MAX_NAME_COUNT))
-            .map(|name| name[..name.floor_char_boundary(MAX_NAME_BYTES)].to_owned())
+    /// Like [`Self::has_incomplete_names`], for `digests`. False for a record that predates them.
+    pub fn has_incomplete_digests(&self) -> bool {
+        is_incomplete(&self.digests, self.digest_count.unwrap_or(0))
+    }
+
+    /// Yields the recorded names and digests.
+    pub fn iter_subjects(&self) -> impl Iterator<Item = &String> {
+        self.names.iter().chain(&self.digests).chain(&self.digest)
+    }
+
+    pub(crate) fn truncate_list(texts: &[String]) -> Vec<String> {
+        (texts.iter().take(MAX_NAME_COUNT))
+            .map(|text| text[..text.floor_char_boundary(MAX_NAME_BYTES)].to_owned())
             .collect()
     }
 }
 
+fn is_incomplete(texts: &[String], full_count: usize) -> bool {
+    let may_be_truncated = |text: &String| text.len() + char::MAX.len_utf8() > MAX_NAME_BYTES;
+    full_count > texts.len() || texts.iter().any(may_be_truncated)
+}
+
 impl Event {
+    /// Returns the record's `event` field.
+    pub fn get_kind(&self) -> &'static str {
+        match self {
+            Self::Segment { .. } => "segment",
+            Self::Signed { .. } => "signed",
+            Self::Declined { .. } => "declined",
+            Self::Repeated { .. } => "repeated",
+            Self::AccusedMember { .. } => "accused_member",
+            Self::Accused { .. } => "accused",
+            Self::Excluded { .. } => "excluded",
+        }
+    }
+
     pub fn get_group(&self) -> Option<&Name> {
         match self {
             Self::Segment { .. } => None,

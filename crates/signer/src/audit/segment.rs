@@ -1,7 +1,9 @@
 //! The bytes of one segment file: lines of `{"hash":"HEX","record":JSON}`, then padding.
 
 use std::{
-    fs, io,
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, BufRead, BufReader, Seek},
     path::{Path, PathBuf},
 };
 
@@ -19,7 +21,8 @@ const LINE_PREFIX: &str = r#"{"hash":""#;
 const RECORD_PREFIX: &str = r#"","record":"#;
 const SYNCED_COUNT_PREFIX: &str = r#","synced_line_count":"#;
 const HASH_DIGIT_COUNT: usize = 64;
-const TYPICAL_LINE_BYTES: usize = 1024;
+const TYPICAL_LINE_BYTES: usize = 1280;
+const READ_BUFFER_BYTES: usize = 64 << 10;
 /// A disk writes a sector completely or not at all.
 const SECTOR_BYTES: usize = 512;
 
@@ -27,18 +30,37 @@ pub(super) fn get_segment_path(directory: &Path, index: u64) -> PathBuf {
     directory.join(format!("{index:08}.jsonl"))
 }
 
-/// Returns the indexes in ascending order.
-pub(super) fn list_segments(directory: &Path) -> io::Result<Vec<u64>> {
-    let mut indexes = Vec::new();
+/// The same bytes as one zstd frame.
+pub(super) fn get_archive_path(directory: &Path, index: u64) -> PathBuf {
+    directory.join(format!("{index:08}.jsonl.zst"))
+}
+
+/// Maps each segment's index to whether only its archive exists.
+pub(super) fn list_segments(directory: &Path) -> io::Result<BTreeMap<u64, bool>> {
+    let mut segments = BTreeMap::new();
     for entry in fs::read_dir(directory)? {
-        let file_name = entry?.file_name();
-        let stem = file_name
-            .to_str()
-            .and_then(|name| name.strip_suffix(".jsonl"));
-        indexes.extend(stem.and_then(|stem| stem.parse::<u64>().ok()));
+        if let Some((stem, extension)) = entry?.file_name().to_string_lossy().split_once('.')
+            && matches!(extension, "jsonl" | "jsonl.zst")
+            && let Ok(index) = stem.parse()
+        {
+            *segments.entry(index).or_insert(true) &= extension != "jsonl";
+        }
     }
-    indexes.sort_unstable();
-    Ok(indexes)
+    Ok(segments)
+}
+
+/// Returns the bytes of the segment or the archive at `path`.
+pub fn open_segment_file(path: &Path) -> io::Result<Box<dyn BufRead>> {
+    let file = BufReader::with_capacity(READ_BUFFER_BYTES, File::open(path)?);
+    Ok(
+        match path.extension().is_some_and(|extension| extension == "zst") {
+            true => Box::new(BufReader::with_capacity(
+                READ_BUFFER_BYTES,
+                zstd::Decoder::with_buffer(file)?,
+            )),
+            false => Box::new(file),
+        },
+    )
 }
 
 fn compute_chain_hash(previous_hash: &Hash, record_json: &[u8]) -> Hash {
@@ -126,10 +148,11 @@ pub(super) struct SegmentHeader {
 /// What follows the last line whose hash verifies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Tail {
-    /// Or lines that were written during the scan.
     Padding,
     /// A write that a crash interrupted: the next line is incomplete or has an unwritten sector.
-    Torn { byte_count: usize },
+    Torn {
+        byte_count: usize,
+    },
     /// The file ends with a line whose writer had synced padding beyond it.
     Truncated,
     /// Bytes that no crash leaves, or any damaged line that a later record counts as synced.
@@ -153,7 +176,7 @@ pub(super) struct SegmentScanner<R> {
     carriage_return_count: usize,
 }
 
-impl<R: io::BufRead + io::Seek> SegmentScanner<R> {
+impl<R: BufRead> SegmentScanner<R> {
     /// Longer than any record, and than any run of padding.
     const MAX_LINE_BYTES: u64 = 4 << 20;
 
@@ -201,27 +224,23 @@ impl<R: io::BufRead + io::Seek> SegmentScanner<R> {
     fn read_line(&mut self) -> io::Result<()> {
         self.line.clear();
         let mut reader = io::Read::take(&mut self.reader, Self::MAX_LINE_BYTES);
-        io::BufRead::read_until(&mut reader, b'\n', &mut self.line).map(drop)
+        reader.read_until(b'\n', &mut self.line).map(drop)
+    }
+
+    /// Returns whether `file`, which is this segment, now has a further verified line. A running signer
+    /// may have written it after it was read, and later ones before they were.
+    pub fn has_grown(&self, mut file: File) -> io::Result<bool> {
+        file.seek(io::SeekFrom::Start(self.verified_bytes))?;
+        let mut scanner = SegmentScanner::new(BufReader::new(file));
+        scanner.read_line()?;
+        Ok(self.line_count > 0
+            && split_line(&scanner.line).is_some_and(|(hash, json)| {
+                hash == compute_chain_hash(&self.head_hash, json.as_bytes())
+            }))
     }
 
     /// Call after [`SegmentScanner::read_record`] has returned `None`.
     pub fn classify_tail(&mut self) -> io::Result<Tail> {
-        let tail = self.read_tail()?;
-        // A running signer may have written this line after it was read, and later ones before they were.
-        self.reader.seek(io::SeekFrom::Start(self.verified_bytes))?;
-        self.read_line()?;
-        Ok(match split_line(&self.line) {
-            Some((hash, json))
-                if self.line_count > 0
-                    && hash == compute_chain_hash(&self.head_hash, json.as_bytes()) =>
-            {
-                Tail::Padding
-            }
-            _ => tail,
-        })
-    }
-
-    fn read_tail(&mut self) -> io::Result<Tail> {
         if self.line.is_empty() && self.synced_line_count.is_some() {
             return Ok(Tail::Truncated);
         }

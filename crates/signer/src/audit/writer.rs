@@ -18,8 +18,10 @@ use frostproof_provision::files::{Access, replace_file};
 
 use super::{
     AUDIT_LOG_VERSION, Event, Record,
+    archive::remove_temporary_files,
     segment::{
-        INITIAL_HASH, PADDING, SegmentScanner, Tail, encode_line, get_segment_path, list_segments,
+        INITIAL_HASH, PADDING, SegmentScanner, Tail, encode_line, get_archive_path,
+        get_segment_path, list_segments, open_segment_file,
     },
     segment_file::{Cursor, DIRECT_BLOCK_BYTES, SegmentFile},
 };
@@ -50,9 +52,22 @@ impl LogWriter {
     /// continues from its last verified line in a new segment.
     pub fn open(directory: &Path, operator_key: PublicKey, unix_ms: u64) -> io::Result<Self> {
         create_directory(directory)?;
-        let Some(segment_index) = list_segments(directory)?.pop() else {
+        remove_temporary_files(directory)?;
+        let Some((segment_index, is_archived)) = list_segments(directory)?.pop_last() else {
             return Self::create_segment(directory, operator_key, 1, INITIAL_HASH, unix_ms);
         };
+        if is_archived {
+            let path = get_archive_path(directory, segment_index);
+            tracing::error!(path = %path.display(), "the audit segment after this one was removed; starting a new segment");
+            let head_hash = read_head_hash(&path)?;
+            return Self::create_segment(
+                directory,
+                operator_key,
+                segment_index + 1,
+                head_hash,
+                unix_ms,
+            );
+        }
         let path = get_segment_path(directory, segment_index);
         let file = File::options().read(true).write(true).open(&path)?;
         let mut scanner = SegmentScanner::new(BufReader::new(&file));
@@ -131,8 +146,18 @@ impl LogWriter {
         Ok(())
     }
 
+    /// Earlier segments never change.
+    pub fn get_segment_index(&self) -> u64 {
+        self.segment_index
+    }
+
+    /// Returns whether [`Self::reserve_space`] starts the next segment.
+    pub fn is_full(&self) -> bool {
+        self.cursor.offset >= MAX_SEGMENT_BYTES
+    }
+
     pub fn needs_space(&self) -> bool {
-        self.allocated_bytes - self.cursor.offset < self.get_extension_bytes() / 4
+        self.is_full() || self.allocated_bytes - self.cursor.offset < self.get_extension_bytes() / 4
     }
 
     fn get_extension_bytes(&self) -> u64 {
@@ -144,7 +169,7 @@ impl LogWriter {
         if !self.needs_space() {
             return Ok(());
         }
-        if self.cursor.offset >= MAX_SEGMENT_BYTES {
+        if self.is_full() {
             return self.start_next_segment(unix_ms);
         }
         let end_offset = self.allocated_bytes + self.get_extension_bytes();
@@ -163,7 +188,7 @@ impl LogWriter {
         Ok(())
     }
 
-    fn start_next_segment(&mut self, unix_ms: u64) -> io::Result<()> {
+    pub(super) fn start_next_segment(&mut self, unix_ms: u64) -> io::Result<()> {
         self.is_sealed = true;
         let (directory, index) = (&self.directory, self.segment_index + 1);
         *self = Self::create_segment(directory, self.operator_key, index, self.head_hash, unix_ms)?;
@@ -201,6 +226,18 @@ impl LogWriter {
             is_sealed: false,
             allocated_bytes: MIN_PREALLOCATED_BYTES,
         })
+    }
+}
+
+/// Returns the hash of the last verified line, even of an archive that is damaged.
+fn read_head_hash(path: &Path) -> io::Result<Hash> {
+    let mut scanner = SegmentScanner::new(open_segment_file(path)?);
+    loop {
+        match scanner.read_record() {
+            Ok(Some(_)) => {}
+            Err(error) if error.raw_os_error().is_some() => return Err(error),
+            Ok(None) | Err(_) => return Ok(scanner.head_hash),
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! One thread does all of it but the disk and the jobs, whose threads start on demand and end when idle.
 
+mod archiver;
 mod bundle_directory;
 mod clock;
 mod event_loop;
@@ -100,10 +101,11 @@ async fn serve(
     let (bundle_sender, mut loaded_bundles) = mpsc::channel(1);
     let (bundles, stored_evidence_ids) = BundleDirectory::open(&config.data_dir, bundle_sender);
     // The storage thread fails on the same error, so the signer declines all rounds while it lasts.
-    let stored_headers = header_file::read_headers(&config.data_dir).unwrap_or_else(|error| {
+    let mut stored_headers = header_file::read_headers(&config.data_dir).unwrap_or_else(|error| {
         tracing::error!(data_dir = %config.data_dir.display(), %error, "cannot read the stored round headers");
         Vec::new()
     });
+    stored_headers.append(&mut storage.take_recovered_headers());
     let options = SignerOptions {
         stored_evidence_ids,
         stored_headers,

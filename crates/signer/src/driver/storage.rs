@@ -20,10 +20,11 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::mpsc;
 
 use super::{
+    archiver::Archiver,
     header_file::HeaderFile,
     standby::{BlockingCall, TAKEOVER_DELAY},
 };
-use crate::audit::{AUDIT_DIRECTORY, LogWriter, Record};
+use crate::audit::{AUDIT_DIRECTORY, LogWriter, Record, read_last_headers};
 
 const EVIDENCE_DIRECTORY: &str = "evidence";
 /// The log counts as blocked while a write has been outstanding for this long.
@@ -33,11 +34,15 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The log counts as blocked from this many queued records, so rounds add no more.
 const MAX_QUEUED_RECORD_COUNT: usize = 1 << 16;
+/// Bounds the memory of the headers that only audit records hold.
+const MAX_BUFFERED_HEADER_COUNT: usize = 1024;
 
 #[derive(Default)]
 struct Batch {
     records: Vec<Record>,
     headers: Vec<Signed<RoundHeader>>,
+    /// A header that is in no record has moved from `headers` to the header file's buffer.
+    needs_header_sync: bool,
     /// The state machine's number for the last of `records` and `headers`.
     number: u64,
     /// File name and contents. The state machine emits at most two per group.
@@ -52,6 +57,14 @@ impl Batch {
     fn get_record_count(&self) -> usize {
         self.records.len().max(self.headers.len())
     }
+
+    /// Returns whether the sync of `records` makes all `headers` durable. Both are usually in the same
+    /// order, and any other order only costs a second sync.
+    fn are_headers_in_records(&self) -> bool {
+        let statements = (self.records.iter()).filter_map(|record| record.event.get_statement());
+        let mut logged_headers = statements.flat_map(|statement| &statement.headers);
+        (self.headers.iter()).all(|header| logged_headers.any(|other| other == header))
+    }
 }
 
 #[derive(Default)]
@@ -65,7 +78,9 @@ struct State {
     free_disk_bytes: Option<u64>,
     /// The last sync was too short to need the standby thread.
     is_disk_fast: bool,
-    /// The log is to be opened or extended.
+    /// Of earlier processes, while only the audit log holds them.
+    recovered_headers: Vec<Signed<RoundHeader>>,
+    /// The log is to be opened or extended, or the buffered headers synced.
     needs_space: bool,
     has_failed: bool,
     is_stopping: bool,
@@ -110,6 +125,7 @@ impl Storage {
     ) -> io::Result<Self> {
         let shared = Arc::new(Shared {
             files: Mutex::new(Files {
+                archiver: Archiver::new(data_dir.join(AUDIT_DIRECTORY)),
                 data_dir,
                 operator_key,
                 writer: None,
@@ -139,6 +155,11 @@ impl Storage {
         !state.has_failed
             && state.queued.get_record_count() < MAX_QUEUED_RECORD_COUNT
             && (state.busy_since).is_none_or(|since| now < since + STALL_TIMEOUT)
+    }
+
+    /// Returns the headers that the header file should have, if it could not be written.
+    pub fn take_recovered_headers(&self) -> Vec<Signed<RoundHeader>> {
+        mem::take(&mut self.0.lock_state().recovered_headers)
     }
 
     pub fn take_free_disk_bytes(&self) -> Option<u64> {
@@ -212,9 +233,21 @@ struct Files {
     operator_key: PublicKey,
     writer: Option<LogWriter>,
     header_file: Option<HeaderFile>,
+    archiver: Archiver,
     next_disk_check_at: Instant,
     /// Taken from the queue, and not yet durable.
     batch: Batch,
+}
+
+impl Files {
+    fn needs_maintenance(&self) -> bool {
+        self.writer.as_ref().is_some_and(LogWriter::needs_space)
+            || self.header_file.as_ref().is_some_and(is_buffer_full)
+    }
+}
+
+fn is_buffer_full(header_file: &HeaderFile) -> bool {
+    header_file.get_buffered_headers().len() >= MAX_BUFFERED_HEADER_COUNT
 }
 
 impl Shared {
@@ -246,9 +279,7 @@ impl Shared {
         // The thread looks at the queue again after it has released the lock.
         let mut files = self.files.try_lock().ok()?;
         let waker = self.lock_state().waker.take();
-        if !self.write_queued(&mut files, true)
-            || files.writer.as_ref().is_some_and(LogWriter::needs_space)
-        {
+        if !self.write_queued(&mut files, true) || files.needs_maintenance() {
             self.update_state(|state| state.needs_space = true);
         }
         waker
@@ -258,7 +289,11 @@ impl Shared {
     fn write_queued(&self, files: &mut Files, is_records_only: bool) -> bool {
         let mut state = self.lock_state();
         state.busy_since = Some(Instant::now());
-        if files.batch.get_record_count() < MAX_QUEUED_RECORD_COUNT {
+        let buffered_count =
+            (files.header_file.as_ref()).map_or(0, |file| file.get_buffered_headers().len());
+        if files.batch.get_record_count() < MAX_QUEUED_RECORD_COUNT
+            && (buffered_count < MAX_QUEUED_RECORD_COUNT || !state.has_failed)
+        {
             move_records(
                 mem::take(&mut state.queued.records),
                 &mut files.batch.records,
@@ -308,27 +343,42 @@ impl Shared {
         }
     }
 
+    /// P6: opening the log can start a segment, so the last one's headers are saved first.
+    fn open_files(&self, files: &mut Files) -> io::Result<()> {
+        let directory = files.data_dir.join(AUDIT_DIRECTORY);
+        let logged_headers = read_last_headers(&directory)?;
+        let get_header = |(_, header): &(u64, Signed<RoundHeader>)| *header;
+        self.lock_state().recovered_headers = logged_headers.iter().map(get_header).collect();
+        let mut header_file = HeaderFile::open(&files.data_dir, logged_headers)?;
+        header_file.sync_headers()?;
+        self.lock_state().recovered_headers = Vec::new();
+        files.writer = Some(LogWriter::open(
+            &directory,
+            files.operator_key,
+            get_unix_ms(),
+        )?);
+        files.header_file = Some(header_file);
+        Ok(())
+    }
+
     /// Removes from the batch what has become durable.
     fn write_batch(&self, files: &mut Files, is_records_only: bool) -> io::Result<()> {
-        let writer = match &mut files.writer {
-            Some(writer) => writer,
-            None => {
-                let directory = files.data_dir.join(AUDIT_DIRECTORY);
-                let writer = LogWriter::open(&directory, files.operator_key, get_unix_ms())?;
-                files.writer.insert(writer)
-            }
-        };
-        let header_file = match &mut files.header_file {
-            Some(header_file) => header_file,
-            None => files.header_file.insert(HeaderFile::open(&files.data_dir)?),
-        };
-        if files.batch.get_record_count() > 0 {
+        if files.writer.is_none() {
+            self.open_files(files)?;
+        }
+        let (writer, header_file) =
+            (files.writer.as_mut().zip(files.header_file.as_mut())).expect("the files are open");
+        let batch = &mut files.batch;
+        if batch.get_record_count() > 0 || batch.needs_header_sync {
             let started_at = Instant::now();
-            let batch = &mut files.batch;
+            batch.needs_header_sync |= !batch.are_headers_in_records();
+            let unix_ms = get_unix_ms();
+            let headers = mem::take(&mut batch.headers).into_iter();
+            header_file.buffer_headers(headers.map(|header| (unix_ms, header)));
             // On a fast disk, starting a thread costs about as much as the second sync.
-            let is_concurrent = !self.lock_state().is_disk_fast
+            let is_concurrent = batch.needs_header_sync
                 && !batch.records.is_empty()
-                && !batch.headers.is_empty();
+                && !self.lock_state().is_disk_fast;
             run_writes(
                 is_concurrent,
                 || {
@@ -337,9 +387,9 @@ impl Shared {
                     Ok(())
                 },
                 || {
-                    if !batch.headers.is_empty() {
-                        header_file.append_headers(&batch.headers, get_unix_ms())?;
-                        batch.headers = Vec::new();
+                    if batch.needs_header_sync {
+                        header_file.sync_headers()?;
+                        batch.needs_header_sync = false;
                     }
                     Ok(())
                 },
@@ -353,7 +403,12 @@ impl Shared {
         if is_records_only {
             return Ok(());
         }
+        // P6: a restart reads the headers of only the last segment.
+        if writer.is_full() || is_buffer_full(header_file) {
+            header_file.sync_headers()?;
+        }
         writer.reserve_space(get_unix_ms())?;
+        (files.archiver).archive_segments_before(writer.get_segment_index());
         while let Some((file_name, json)) = files.batch.evidence_files.last() {
             save_evidence_file(&files.data_dir.join(EVIDENCE_DIRECTORY), file_name, json)?;
             files.batch.evidence_files.pop();
@@ -399,7 +454,84 @@ fn save_evidence_file(directory: &Path, file_name: &str, json: &str) -> io::Resu
 mod tests {
     use std::sync::mpsc::channel;
 
-    use super::*;
+    use frostproof_protocol::{BootId, Hash, RoundId, Signature};
+
+    use super::{super::header_file::read_headers, *};
+    use crate::audit::{Event, archive_tests::create_record};
+
+    fn create_header(counter: u64) -> Signed<RoundHeader> {
+        let round_id = RoundId {
+            coordinator_key: PublicKey([counter as u8 % 2; 32]),
+            boot_id: BootId([0; 16]),
+            counter,
+        };
+        Signed {
+            body: RoundHeader {
+                round_id,
+                package_hash: Hash::digest(&counter.to_le_bytes()),
+            },
+            signature: Signature([0; 64]),
+        }
+    }
+
+    /// Each record takes 20 kB, so fewer than `MAX_BUFFERED_HEADER_COUNT` fill a segment.
+    fn append_statement(storage: &Storage, counter: u64) {
+        let mut record = create_record(get_unix_ms());
+        if let Event::Signed { statement } = &mut record.event {
+            statement.names = vec!["a".repeat(20_000)];
+            statement.headers = vec![create_header(counter)];
+        }
+        storage.append_records(
+            counter + 1,
+            vec![record],
+            vec![create_header(counter)],
+            true,
+        );
+    }
+
+    fn start_storage(data_dir: &Path) -> Storage {
+        let (calls, _) = mpsc::channel(1);
+        Storage::start(
+            data_dir.to_owned(),
+            PublicKey([1; 32]),
+            Counter::default(),
+            calls,
+        )
+        .unwrap()
+    }
+
+    fn read_counters(data_dir: &Path) -> Vec<u64> {
+        let headers = read_headers(data_dir).unwrap().into_iter();
+        let mut counters = Vec::from_iter(headers.map(|header| header.body.round_id.counter));
+        counters.sort_unstable();
+        counters
+    }
+
+    /// A stop syncs no buffered header, so it leaves the same files as a kill.
+    #[test]
+    fn only_a_header_without_a_record_is_synced_to_the_header_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let storage = start_storage(directory.path());
+        append_statement(&storage, 0);
+        storage.stop();
+        assert_eq!(read_counters(directory.path()), [0; 0]);
+        let storage = start_storage(directory.path());
+        assert_eq!(read_counters(directory.path()), [0]);
+        storage.append_records(1, Vec::new(), vec![create_header(1)], true);
+        storage.stop();
+        assert_eq!(read_counters(directory.path()), [0, 1]);
+    }
+
+    #[test]
+    fn headers_of_a_closed_segment_survive_a_restart() {
+        let directory = tempfile::tempdir().unwrap();
+        let storage = start_storage(directory.path());
+        (0..950).for_each(|counter| append_statement(&storage, counter));
+        storage.stop();
+        assert!(directory.path().join("audit/00000002.jsonl").exists());
+        start_storage(directory.path()).stop();
+        assert_eq!(read_counters(directory.path()), Vec::from_iter(0..950));
+    }
 
     #[test]
     fn concurrent_writes_overlap_and_report_either_error() {

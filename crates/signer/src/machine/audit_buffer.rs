@@ -14,8 +14,9 @@ use crate::audit::{Event, Record, StatementSummary};
 const MAX_BUFFERED_RECORD_COUNT: usize = 1024;
 /// An endless replay of one statement adds one record per period.
 const REPEAT_PERIOD: Duration = Duration::from_secs(60);
-/// About the size of a `Signed` or `Declined` line without its names, and of a `Repeated` line.
+/// About the size of a `Signed` or `Declined` line without its lists, of a header in it, and of a `Repeated` line.
 const STATEMENT_RECORD_BYTES: usize = 700;
+const HEADER_BYTES: usize = 400;
 const REPEAT_RECORD_BYTES: usize = 250;
 
 pub(super) struct AuditBuffer {
@@ -85,8 +86,10 @@ impl AuditBuffer {
         }
         if recorded_batch_number.is_none() {
             self.recent_statements.insert(key, self.batch_number);
-            byte_count +=
-                STATEMENT_RECORD_BYTES + statement.names.iter().map(String::len).sum::<usize>();
+            let texts = statement.names.iter().chain(&statement.digests);
+            byte_count += STATEMENT_RECORD_BYTES
+                + statement.headers.len() * HEADER_BYTES
+                + texts.map(String::len).sum::<usize>();
             let event = match decline_reason {
                 None => Event::Signed { statement },
                 Some(reason) => Event::Declined { reason, statement },

@@ -9,8 +9,11 @@ use frostproof_protocol::{
 
 use super::{FLUSH_DELAY, recent_map::RecentMap};
 
-/// Per coordinator, so that one coordinator cannot evict another's headers.
-pub const MAX_HEADER_COUNT: usize = 2 * MAX_HEADER_BATCH_SIZE;
+/// Per coordinator, so that one coordinator cannot evict another's headers. At 20,000 requests/s
+/// they last as long as 2,048 do at 900/s.
+pub const MAX_HEADER_COUNT: usize = 48 * MAX_HEADER_BATCH_SIZE;
+/// Per coordinator, a new leader gets at most this many at once, and older ones at the pace of a resend.
+const MAX_UNPACED_HEADER_COUNT: usize = 2 * MAX_HEADER_BATCH_SIZE;
 /// Per coordinator, this many headers are kept and resent whatever their age: the member with the
 /// other header of a round may have been paused or cut off for a long time.
 pub const MIN_HEADER_COUNT: usize = 64;
@@ -24,7 +27,8 @@ type RoundKey = (BootId, u64);
 
 /// A header without its round id. These are most of a busy signer's heap.
 struct StoredHeader {
-    received_at: Duration,
+    /// Rounded up.
+    received_at_seconds: u32,
     package_hash: Hash,
     signature: Signature,
 }
@@ -44,6 +48,8 @@ struct CoordinatorHeaders {
 pub(super) struct HeaderHistory {
     coordinators: BTreeMap<PublicKey, CoordinatorHeaders>,
     resend_batch_size: usize,
+    /// A busy signer reports many times a second, which must not accelerate the resend.
+    next_resend_at: Duration,
 }
 
 impl HeaderHistory {
@@ -96,11 +102,12 @@ impl HeaderHistory {
         while headers.rounds.len() >= MIN_HEADER_COUNT
             && headers.unreported_count == 0
             && headers.resend_range.is_empty()
-            && (headers.rounds)
-                .evict_oldest_if(|stored| stored.received_at + HEADER_RETENTION < now)
+            && (headers.rounds).evict_oldest_if(|stored| {
+                Duration::from_secs(stored.received_at_seconds.into()) + HEADER_RETENTION < now
+            })
         {}
         let stored = StoredHeader {
-            received_at: now,
+            received_at_seconds: now.as_millis().div_ceil(1000) as u32,
             package_hash: header.body.package_hash,
             signature: header.signature,
         };
@@ -115,13 +122,17 @@ impl HeaderHistory {
     }
 
     /// Returns all unreported headers, and the next batch of those that are to be resent.
-    pub fn take_report(&mut self) -> Vec<Signed<RoundHeader>> {
+    pub fn take_report(&mut self, now: Duration) -> Vec<Signed<RoundHeader>> {
         let mut report = Vec::new();
         for headers in self.coordinators.values_mut() {
             let count = mem::take(&mut headers.unreported_count);
             let newest = headers.rounds.iter_newest_first().take(count);
             report.extend(newest.map(|(key, stored)| headers.build_header(*key, stored)));
         }
+        if now < self.next_resend_at || !self.is_resending() {
+            return report;
+        }
+        self.next_resend_at = now + FLUSH_DELAY;
         let full_length = report.len() + self.resend_batch_size;
         while report.len() < full_length && self.is_resending() {
             report.extend(
@@ -135,10 +146,12 @@ impl HeaderHistory {
     pub fn start_resend(&mut self) {
         let mut total_count = 0;
         for headers in self.coordinators.values_mut() {
+            headers.unreported_count = headers.unreported_count.min(MAX_UNPACED_HEADER_COUNT);
             headers.resend_range = headers.header_count - headers.rounds.len()
                 ..headers.header_count - headers.unreported_count;
             total_count += headers.resend_range.len();
         }
+        self.next_resend_at = Duration::ZERO;
         self.resend_batch_size = total_count
             .div_ceil(MAX_RESEND_REPORT_COUNT)
             .max(MIN_RESEND_BATCH_SIZE);
@@ -176,5 +189,55 @@ impl CoordinatorHeaders {
             },
             signature: stored.signature,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_header(counter: u64, hash_byte: u8) -> Signed<RoundHeader> {
+        let round_id = RoundId {
+            coordinator_key: PublicKey([1; 32]),
+            boot_id: BootId([0; 16]),
+            counter,
+        };
+        Signed {
+            body: RoundHeader {
+                round_id,
+                package_hash: Hash([hash_byte; 32]),
+            },
+            signature: Signature([0; 64]),
+        }
+    }
+
+    fn create_history(header_count: u64) -> HeaderHistory {
+        let mut history = HeaderHistory::default();
+        for counter in 0..header_count {
+            history.insert(Duration::ZERO, &create_header(counter, 0));
+        }
+        history
+    }
+
+    #[test]
+    fn window_at_20_000_requests_per_second_lasts_as_long_as_2048_headers_at_900() {
+        let mut history = create_history(2048 * 20_000 / 900);
+        assert!(
+            history
+                .insert(Duration::ZERO, &create_header(0, 1))
+                .is_some()
+        );
+    }
+
+    #[test]
+    fn new_leader_gets_a_full_window_at_the_same_pace_however_often_the_signer_reports() {
+        let mut history = create_history(MAX_HEADER_COUNT as u64);
+        history.start_resend();
+        let mut counts = [0; MAX_RESEND_REPORT_COUNT];
+        for step in 0..10 * counts.len() {
+            counts[step / 10] += history.take_report(FLUSH_DELAY * step as u32 / 10).len();
+        }
+        assert_eq!(counts.iter().sum::<usize>(), MAX_HEADER_COUNT);
+        assert!(counts[0] < 3000 && counts[1..].iter().all(|count| *count < 1000));
     }
 }

@@ -267,7 +267,7 @@ fn create_query(
         requester_key: statement.requester_key,
         request_id: request.request_id,
         statement_hash: statement.statement_hash,
-        names: statement.names.clone(),
+        names: statement.subjects.names.clone(),
         statement: request.statement.clone(),
     }
 }

@@ -84,7 +84,11 @@ impl Signer {
     /// Without a leader, the headers stay unreported until one announces itself.
     pub(super) fn report_headers(&mut self) {
         if self.get_leader().is_some() {
-            for batch in self.headers.take_report().chunks(MAX_HEADER_BATCH_SIZE) {
+            for batch in self
+                .headers
+                .take_report(self.now.monotonic)
+                .chunks(MAX_HEADER_BATCH_SIZE)
+            {
                 self.send_to_leader(SignerToGateway::Headers(batch.to_vec()));
             }
             if self.headers.is_resending() {

@@ -7,6 +7,8 @@ use std::{
 
 use hashbrown::HashTable;
 
+const MIN_CAPACITY: usize = 16;
+
 /// Keys and values are stored in the queue, because a hash table under churn is mostly empty buckets.
 #[derive(Clone)]
 pub(super) struct RecentMap<K, V> {
@@ -65,6 +67,11 @@ impl<K: Copy + Eq + Hash, V> RecentMap<K, V> {
                 let index = number.wrapping_sub(self.evicted_count) as usize;
                 self.hasher.hash_one(self.entries[index].0)
             });
+        if self.entries.len() == self.entries.capacity() {
+            // A ring touches all of its capacity, so doubling would waste resident memory.
+            let additional_count = (self.entries.len() / 4).max(MIN_CAPACITY);
+            (self.entries).reserve_exact(additional_count.min(self.max_entry_count - self.len()));
+        }
         self.entries.push_back((key, value));
         true
     }
@@ -81,6 +88,9 @@ impl<K: Copy + Eq + Hash, V> RecentMap<K, V> {
             .expect("each entry has a sequence number")
             .remove();
         self.evicted_count = self.evicted_count.wrapping_add(1);
+        if self.entries.capacity() > MIN_CAPACITY.max(4 * self.entries.len()) {
+            self.entries.shrink_to(2 * self.entries.len());
+        }
         true
     }
 

@@ -4,8 +4,9 @@
 
 use std::time::Duration;
 
+use frostproof_formats::Subjects;
 use frostproof_protocol::{
-    PolicyDecline, PolicyReason,
+    Format, PolicyDecline, PolicyReason,
     wire::{DeclineReason, RoundOutcome, SLOW_HOOK_DURATION, SignerToGateway},
 };
 
@@ -73,7 +74,7 @@ impl Signer {
             statement.group.get_id(),
             &statement.requester,
             format,
-            &statement.names,
+            &statement.subjects.names,
         ) {
             return self.decline_by_policy(&batch, reason, Duration::ZERO);
         }
@@ -202,13 +203,17 @@ impl Signer {
         decline_reason: Option<PolicyReason>,
     ) -> u64 {
         let (statement, request) = (&batch.statement, &batch.rounds[0].request);
+        let Subjects { names, digests } = &statement.subjects;
+        let is_sshsig = request.statement.get_format() == Format::Sshsig;
         let summary = StatementSummary {
             group: statement.group.get_id().clone(),
             format: request.statement.get_format(),
             statement_hash: statement.statement_hash,
-            names: StatementSummary::truncate_names(&statement.names),
-            name_count: statement.names.len(),
-            digest: StatementSummary::format_digest(&request.statement),
+            names: StatementSummary::truncate_list(names),
+            name_count: names.len(),
+            digest: digests.first().filter(|_| is_sshsig).cloned(),
+            digests: StatementSummary::truncate_list(digests),
+            digest_count: Some(digests.len()),
             requester: statement.requester.clone(),
             authorization: request.authorization,
             request_id: request.request_id,
@@ -216,6 +221,7 @@ impl Signer {
                 .name
                 .clone(),
             package_hash: batch.rounds[0].header.body.package_hash,
+            headers: batch.rounds.iter().map(|round| round.header).collect(),
         };
         let key = (statement.get_key(), decline_reason);
         let (batch_number, byte_count) =

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use frostproof_formats::{build_message, get_subject_names, validate_statement};
+use frostproof_formats::{Subjects, build_message, get_subjects, validate_statement};
 use frostproof_frost::{
     KeyShare, Round, RoundInput, SignatureVerifier, SignedMessage, build_rounds, verify_signatures,
 };
@@ -27,7 +27,7 @@ pub(super) struct AuthorizedStatement {
     pub authorization_hash: Hash,
     pub requester: Name,
     pub requester_key: PublicKey,
-    pub names: Vec<String>,
+    pub subjects: Subjects,
 }
 
 impl AuthorizedStatement {
@@ -199,7 +199,7 @@ fn finish_message<'a>(
                 authorization_hash: Hash::digest(&statement.authorization_bytes),
                 requester: statement.requester_name.clone(),
                 requester_key: rounds[0].request.authorization.requester_key,
-                names: get_subject_names(&rounds[0].request.statement),
+                subjects: get_subjects(&rounds[0].request.statement),
             }),
             rounds,
         });

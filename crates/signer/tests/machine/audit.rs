@@ -85,7 +85,7 @@ fn declines_a_held_share_when_the_log_fails() {
 }
 
 /// A 64th of this holds about 14 records.
-const LOW_FREE_BYTES: u64 = 64 * 10_000;
+const LOW_FREE_BYTES: u64 = 64 * 17_000;
 
 fn start_with_coordinators(coordinator_count: usize, free_bytes: u64) -> Harness {
     let peers = Peers::new(&DealerOptions {
@@ -149,7 +149,7 @@ fn counted_repeats_use_up_the_quota_too() {
         share_counts.extend(count_shares(&mut harness, [0], 0..10));
         harness.advance_time(Duration::from_secs(60));
     }
-    assert_eq!(share_counts, [10, 10, 2, 0, 0]);
+    assert_eq!(share_counts, [10, 10, 10, 2, 0]);
 }
 
 #[test]

@@ -1,0 +1,262 @@
+//! `audit/index/`: which archived segments hold a key, so that a search reads only those.
+//!
+//! The index is derived data. A search reads each segment that no intact file covers, and the signer
+//! indexes it again. Sixteen adjacent files of one size are merged, up to 256 segments in a file.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    io::{self, ErrorKind},
+    ops::Range,
+    path::{Path, PathBuf},
+};
+
+use frostproof_protocol::{Hash, RequestId};
+use itertools::Itertools;
+use sha2::{Digest, Sha256};
+
+use super::{
+    AuditError, Event,
+    index_file::{IndexFile, OFFSET_MASK, TimeRange, get_path, parse_file_name, write_file},
+    reader::read_segment,
+};
+
+pub(super) const INDEX_DIRECTORY: &str = "index";
+const MERGED_FILE_COUNT: u64 = 16;
+
+#[derive(Clone, Copy)]
+pub(super) enum Key<'a> {
+    /// The segment does not verify, so each search reads it and reports that.
+    Damaged,
+    Event(&'a str),
+    Group(&'a str),
+    Requester(&'a str),
+    RequestId(&'a RequestId),
+    StatementHash(&'a Hash),
+    /// A name or a digest.
+    Subject(&'a str),
+    IncompleteSubjects,
+}
+
+impl Key<'_> {
+    fn compute_fingerprint(self) -> u64 {
+        let (tag, bytes): (u8, &[u8]) = match self {
+            Self::Damaged => (0, &[]),
+            Self::Event(text) => (1, text.as_bytes()),
+            Self::Group(text) => (2, text.as_bytes()),
+            Self::Requester(text) => (3, text.as_bytes()),
+            Self::RequestId(id) => (4, &id.0),
+            Self::StatementHash(hash) => (5, &hash.0),
+            Self::Subject(text) => (6, text.as_bytes()),
+            Self::IncompleteSubjects => (7, &[]),
+        };
+        let digest = Sha256::new()
+            .chain_update([tag])
+            .chain_update(bytes)
+            .finalize();
+        u64::from_le_bytes(std::array::from_fn(|index| digest[index])) & !OFFSET_MASK
+    }
+}
+
+fn visit_keys(event: &Event, mut visit: impl FnMut(Key<'_>)) {
+    visit(Key::Event(event.get_kind()));
+    if let Some(group) = event.get_group() {
+        visit(Key::Group(group));
+    }
+    if let Some(hash) = event.get_statement_hash() {
+        visit(Key::StatementHash(&hash));
+    }
+    if let Some(statement) = event.get_statement() {
+        visit(Key::Requester(&statement.requester));
+        visit(Key::RequestId(&statement.request_id));
+        (statement.iter_subjects()).for_each(|text| visit(Key::Subject(text)));
+        if statement.has_incomplete_names() || statement.has_incomplete_digests() {
+            visit(Key::IncompleteSubjects);
+        }
+    }
+}
+
+/// A segment can match if it overlaps `unix_ms`, and has one key of each of `conditions`.
+pub(super) struct Query<'a> {
+    pub conditions: Vec<Vec<Key<'a>>>,
+    pub unix_ms: Range<u64>,
+}
+
+pub(super) struct Index {
+    log_directory: PathBuf,
+    directory: PathBuf,
+    /// The start and the end of each file's segments. They overlap only after an interrupted merge.
+    ranges: BTreeSet<(u64, u64)>,
+}
+
+impl Index {
+    pub fn open(log_directory: &Path) -> io::Result<Self> {
+        let directory = log_directory.join(INDEX_DIRECTORY);
+        let mut ranges = BTreeSet::new();
+        match fs::read_dir(&directory) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            result => {
+                for entry in result? {
+                    let range = parse_file_name(&entry?.file_name().to_string_lossy());
+                    ranges.extend(range.map(|range| (range.start, range.end)));
+                }
+            }
+        }
+        Ok(Self {
+            log_directory: log_directory.to_owned(),
+            directory,
+            ranges,
+        })
+    }
+
+    /// Returns the segments that cannot match `query`, and the damaged files.
+    pub fn find_excluded_segments(&self, query: &Query<'_>) -> (BTreeSet<u64>, Vec<PathBuf>) {
+        let (mut segments, mut damaged_paths) = (BTreeSet::new(), Vec::new());
+        for range in self.ranges.iter().map(|(start, end)| *start..*end) {
+            match self.query_file(&range, query) {
+                Ok(offsets) => segments.extend(
+                    offsets
+                        .into_iter()
+                        .map(|offset| range.start + offset as u64),
+                ),
+                // The signer has merged it.
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                Err(_) => damaged_paths.push(get_path(&self.directory, &range)),
+            }
+        }
+        (segments, damaged_paths)
+    }
+
+    /// Returns the offsets of the segments that cannot match.
+    fn query_file(&self, range: &Range<u64>, query: &Query<'_>) -> io::Result<BTreeSet<usize>> {
+        let mut file = IndexFile::open(&self.directory, range)?;
+        let mut excluded_offsets: BTreeSet<_> = (file.times.iter())
+            .positions(|[earliest, latest]| {
+                *latest < query.unix_ms.start || *earliest >= query.unix_ms.end
+            })
+            .collect();
+        for keys in &query.conditions {
+            let mut offsets = BTreeSet::from_iter(0..file.times.len());
+            for key in keys {
+                for offset in file.find_offsets(key.compute_fingerprint())? {
+                    offsets.remove(&offset);
+                }
+            }
+            excluded_offsets.append(&mut offsets);
+        }
+        for offset in file.find_offsets(Key::Damaged.compute_fingerprint())? {
+            excluded_offsets.remove(&offset);
+        }
+        Ok(excluded_offsets)
+    }
+
+    /// Also removes the inputs of an interrupted merge.
+    pub fn remove_files_if(&mut self, is_obsolete: impl Fn(Range<u64>) -> bool) -> io::Result<()> {
+        let longest_ends = BTreeMap::from_iter(self.ranges.iter().copied());
+        let mut covered_end = 0;
+        for (start, end) in self.ranges.clone() {
+            if end <= covered_end || end < longest_ends[&start] || is_obsolete(start..end) {
+                self.remove_file(start..end)?;
+            } else {
+                covered_end = end;
+            }
+        }
+        Ok(())
+    }
+
+    /// Does nothing if a file covers the segment.
+    pub fn add_segment(&mut self, index: u64) -> io::Result<()> {
+        let preceding_range = self.ranges.range(..=(index, u64::MAX)).next_back();
+        if preceding_range.is_some_and(|(_, end)| *end > index) {
+            return Ok(());
+        }
+        let mut entries = Vec::new();
+        let mut times: TimeRange = [u64::MAX, 0];
+        let result = read_segment(&self.log_directory, index, |entry| {
+            let unix_ms = entry.record.unix_ms;
+            times = [times[0].min(unix_ms), times[1].max(unix_ms)];
+            visit_keys(&entry.record.event, |key| {
+                entries.push(key.compute_fingerprint())
+            });
+        });
+        match result {
+            Ok(_) => {}
+            Err(AuditError::Read { cause, .. }) if cause.raw_os_error().is_some() => {
+                return Err(cause);
+            }
+            Err(_) => entries.push(Key::Damaged.compute_fingerprint()),
+        }
+        entries.sort_unstable();
+        entries.dedup();
+        let mut range = index..index + 1;
+        let entry_count = entries.len() as u64;
+        write_file(
+            &self.directory,
+            &range,
+            &[times],
+            entry_count,
+            entries.into_iter().map(Ok),
+        )?;
+        self.ranges.insert((range.start, range.end));
+        while let Some(inputs) = self.find_mergeable_files(&range) {
+            range = self.merge_files(&inputs)?;
+        }
+        Ok(())
+    }
+
+    /// Returns adjacent files of one size that include `range`, if there are enough.
+    fn find_mergeable_files(&self, range: &Range<u64>) -> Option<Vec<Range<u64>>> {
+        let length = range.end - range.start;
+        let mut start = range.start;
+        while start >= length && self.ranges.contains(&(start - length, start)) {
+            start -= length;
+        }
+        let inputs = Vec::from_iter(
+            (0..MERGED_FILE_COUNT)
+                .map(|index| start + index * length..start + (index + 1) * length),
+        );
+        (length * MERGED_FILE_COUNT <= OFFSET_MASK + 1
+            && (inputs.iter()).all(|input| self.ranges.contains(&(input.start, input.end))))
+        .then_some(inputs)
+    }
+
+    /// Damage removes all `inputs`, so that the next pass indexes their segments again.
+    fn merge_files(&mut self, inputs: &[Range<u64>]) -> io::Result<Range<u64>> {
+        let range = inputs[0].start..inputs[inputs.len() - 1].end;
+        let result = self.write_merged_file(&range, inputs);
+        if result
+            .as_ref()
+            .err()
+            .is_none_or(|error| error.kind() == ErrorKind::InvalidData)
+        {
+            for input in inputs {
+                self.remove_file(input.clone())?;
+            }
+        }
+        result?;
+        self.ranges.insert((range.start, range.end));
+        Ok(range)
+    }
+
+    fn write_merged_file(&self, range: &Range<u64>, inputs: &[Range<u64>]) -> io::Result<()> {
+        let (mut times, mut entry_count, mut streams) = (Vec::new(), 0, Vec::new());
+        for input in inputs {
+            let mut file = IndexFile::open(&self.directory, input)?;
+            times.extend_from_slice(&file.times);
+            entry_count += file.entry_count;
+            let offset = input.start - range.start;
+            streams
+                .push((0..file.entry_count).map(move |index| Ok(file.read_entry(index)? + offset)));
+        }
+        let entries =
+            (streams.into_iter()).kmerge_by(|left: &io::Result<u64>, right: &io::Result<u64>| {
+                left.as_ref().ok() < right.as_ref().ok()
+            });
+        write_file(&self.directory, range, &times, entry_count, entries)
+    }
+
+    fn remove_file(&mut self, range: Range<u64>) -> io::Result<()> {
+        self.ranges.remove(&(range.start, range.end));
+        fs::remove_file(get_path(&self.directory, &range))
+    }
+}
