@@ -10,6 +10,7 @@ mod header_log;
 mod judgement;
 mod proposals;
 mod returned_exclusions;
+mod round_table;
 mod transcripts;
 
 use std::{

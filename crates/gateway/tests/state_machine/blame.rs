@@ -193,7 +193,7 @@ fn forged_or_flooded_reports_neither_ban_nor_hide_equivocation() {
     ] {
         report_header(&mut harness, reporter, header);
     }
-    for counter in 1..20_000 {
+    for counter in 1..210_000 {
         let mut filler = forged;
         filler.body.round_id.counter = counter;
         report_header(&mut harness, "signer-1", filler);

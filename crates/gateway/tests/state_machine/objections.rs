@@ -248,6 +248,21 @@ fn late_header_bans_its_coordinator_only_within_8192_rounds() {
     assert_eq!([ban_count_within, ban_count_beyond], [1, 0]);
 }
 
+/// The member is in every group, at 20,000 signatures a second.
+#[test]
+fn header_that_is_twelve_seconds_late_bans_its_coordinator_at_the_highest_rate() {
+    let mut harness = Harness::new();
+    let [header, other] = [b"m", b"n"].map(|message| create_round(&harness, message, 0).header);
+    for counter in 0..12 * 13_000 {
+        let mut header = header;
+        header.body.round_id.counter = counter;
+        report_header(&mut harness, "signer-1", header);
+        harness.elapsed += Duration::from_secs(1) / 13_000;
+    }
+    report_header(&mut harness, "signer-2", other);
+    assert_eq!(harness.reader.list_bans().len(), 1);
+}
+
 #[test]
 fn ban_bundle_survives_a_tool_that_parses_numbers_as_floats() {
     let mut harness = Harness::new();
