@@ -1,4 +1,5 @@
 //! Ends the waits of calls while this gateway knows no leader, so that clients try another gateway.
+//! It keeps them during an election of its own majority, since no other gateway can serve them sooner.
 
 use std::{
     sync::{Arc, Mutex, MutexGuard, Weak},
@@ -13,7 +14,7 @@ use crate::CommandLog;
 pub(crate) const ISOLATED_CAUSE: &str = "no leader is known";
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// Outlasts an election, so that a caller that does not retry survives one.
+/// Outlasts the time until a majority has noticed the leader's failure.
 const LEADERLESS_CHECK_COUNT: u32 = 7;
 
 pub(crate) struct IsolationMonitor {
@@ -35,14 +36,15 @@ impl IsolationMonitor {
     /// Returns a token that is cancelled while this gateway is isolated, or when it next is.
     pub fn get_token(&self) -> CancellationToken {
         let mut token = self.lock_token();
-        if token.is_cancelled() && self.has_leader() {
+        if token.is_cancelled() && self.expects_leader() {
             *token = CancellationToken::new();
         }
         token.clone()
     }
 
-    pub fn has_leader(&self) -> bool {
-        self.log.get_status().leader_index.is_some()
+    fn expects_leader(&self) -> bool {
+        let status = self.log.get_status();
+        status.leader_index.is_some() || status.is_electing
     }
 
     fn lock_token(&self) -> MutexGuard<'_, CancellationToken> {
@@ -59,7 +61,7 @@ async fn monitor_leader(monitor: Weak<IsolationMonitor>) {
         let Some(monitor) = monitor.upgrade() else {
             return;
         };
-        leaderless_count = if monitor.has_leader() {
+        leaderless_count = if monitor.expects_leader() {
             0
         } else {
             leaderless_count + 1
@@ -88,6 +90,7 @@ mod tests {
 
     struct SilentLog {
         has_leader: AtomicBool,
+        is_electing: AtomicBool,
     }
 
     impl CommandLog for SilentLog {
@@ -106,6 +109,7 @@ mod tests {
         fn get_status(&self) -> Status {
             Status {
                 leader_index: self.has_leader.load(Ordering::Relaxed).then_some(0),
+                is_electing: self.is_electing.load(Ordering::Relaxed),
                 ..Status::default()
             }
         }
@@ -115,9 +119,12 @@ mod tests {
     async fn holds_calls_across_an_election_and_none_during_a_lasting_isolation() {
         let log = Arc::new(SilentLog {
             has_leader: false.into(),
+            is_electing: true.into(),
         });
         let monitor = IsolationMonitor::start(log.clone());
         let earlier_token = monitor.get_token();
+        sleep(Duration::from_secs(5)).await;
+        log.is_electing.store(false, Ordering::Relaxed);
         sleep(Duration::from_millis(500)).await;
         assert!(!earlier_token.is_cancelled());
         sleep(Duration::from_millis(250)).await;

@@ -98,6 +98,8 @@ pub struct Status {
     /// A leader that loses contact with the majority reports `None`, and the same term again if
     /// contact resumes before an election.
     pub leading_term: Option<u64>,
+    /// This replica is part of a majority that has no leader, and that can elect one.
+    pub is_electing: bool,
     pub gate: GateState,
     /// A write to the log or to the state machine has been outstanding for seconds, or the disk is
     /// down to its reserve.

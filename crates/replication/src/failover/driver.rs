@@ -79,6 +79,7 @@ impl FailoverDriver<'_> {
                 }
                 self.status.update(|status| {
                     self.update_status(status, &metrics, &monitor);
+                    status.is_electing = monitor.is_electing(&local);
                     status.is_disk_blocked = local.storage.is_blocked;
                     let has_leader = status.leader_index.is_some();
                     if has_leader
@@ -184,9 +185,11 @@ impl FailoverDriver<'_> {
                 self.raft.trigger().elect(false).await
             }
             Action::HandOver { successor, cause } => {
+                let expected_waits = self.handle.monitor.lock().list_expected_waits();
                 tracing::info!(
                     successor_index = successor,
                     ?cause,
+                    ?expected_waits,
                     "handing the leadership over"
                 );
                 self.raft.trigger().transfer_leader(successor as u64).await

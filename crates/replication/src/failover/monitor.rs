@@ -587,6 +587,26 @@ impl ClusterMonitor {
         self.state.is_some_and(|state| state.has_leader)
     }
 
+    pub fn is_electing(&self, local: &LocalState) -> bool {
+        let is_leaderless = |index| {
+            self.get_peer_state(index)
+                .is_some_and(|peer| !peer.has_leader)
+        };
+        let mut states = self
+            .iter_peer_states()
+            .map(|(_, state)| state)
+            .chain(&self.state);
+        !self.has_leader()
+            && self.has_quorum(local, is_leaderless)
+            && states.any(|state| state.can_lead)
+    }
+
+    /// Returns each replica's node id, and how long a request would wait if it led.
+    pub fn list_expected_waits(&self) -> Vec<(usize, Duration)> {
+        let candidates = self.list_candidates().into_iter();
+        Vec::from_iter(candidates.map(|candidate| (candidate.index, candidate.get_wait())))
+    }
+
     pub fn is_catching_up(&self, now: Duration) -> bool {
         now < self.catch_up_horizon + self.storage.get_apply_lag(now)
     }

@@ -28,6 +28,10 @@ pub(super) struct Candidate {
 }
 
 impl Candidate {
+    pub fn get_wait(&self) -> Duration {
+        self.get_min_wait() + self.queueing * 2
+    }
+
     fn get_min_wait(&self) -> Duration {
         self.client_delay.get_mean() + self.distance
     }
@@ -128,7 +132,6 @@ fn select_better_follower(
     candidates: &[Candidate],
     is_faulty: bool,
 ) -> Option<usize> {
-    let leader_wait = leader.get_min_wait() + leader.queueing * 2;
     let followers = (candidates.iter())
         .filter(|candidate| candidate.can_lead && candidate.index != leader.index);
     let better = followers.filter_map(|follower| {
@@ -143,7 +146,7 @@ fn select_better_follower(
         let uncertainty =
             leader.client_delay.get_uncertainty() + follower.client_delay.get_uncertainty();
         let wait = min_wait + queueing * 2;
-        (wait + uncertainty.max(MIN_GAIN) < leader_wait).then_some((wait, follower.index))
+        (wait + uncertainty.max(MIN_GAIN) < leader.get_wait()).then_some((wait, follower.index))
     });
     better.min().map(|(_, index)| index)
 }

@@ -46,7 +46,10 @@ fn best_survivor_leads_after_two_and_a_half_round_trips_although_the_others_lack
     cluster.run_rounds(leader, 2);
     [1, 4].iter().for_each(|index| cluster.isolate_node(*index));
     // The failure timeout, the votes and the first commit. The pre-votes have arrived already.
-    cluster.run_for(MILLISECOND * (50 + 60 + 2 * 140) + ROUNDING);
+    cluster.run_for(MILLISECOND * (50 + 60 + 120));
+    let is_electing = [0, 1, 2, 3, 4].map(|index| cluster.get_status(index).is_electing);
+    assert_eq!(is_electing, [true, false, true, true, false]);
+    cluster.run_for(MILLISECOND * 160 + ROUNDING);
     let leading_term = cluster.get_status(2).leading_term;
     assert_eq!(leading_term.map(|term| term >> 16), Some(raft_term + 1));
 }
