@@ -129,6 +129,10 @@ impl<Owner: Clone + Eq + Hash, Item> FairQueue<Owner, Item> {
             .sum()
     }
 
+    pub fn get_first_item(&self, owner: &Owner) -> Option<&Item> {
+        Some(&self.find_lane(owner)?.items[0].0)
+    }
+
     pub fn iter_items(&self, owner: &Owner) -> impl Iterator<Item = &Item> {
         (self.find_lane(owner).into_iter()).flat_map(|lane| lane.items.iter().map(|(item, _)| item))
     }
@@ -179,6 +183,19 @@ impl<Owner: Clone + Eq + Hash, Item> FairQueue<Owner, Item> {
         let owner = lane.owner.clone();
         self.refund_lane(index, 1, cost);
         Some((owner, item))
+    }
+
+    /// If `owner` has the turn, it forfeits the rest of it.
+    pub fn end_turn(&mut self, owner: &Owner) {
+        if let Some(lane) = self
+            .ready_ring
+            .head_index
+            .map(|index| &mut self.lanes[index])
+            && lane.owner == *owner
+        {
+            lane.deficit = (self.get_quantum)(owner);
+            self.ready_ring.head_index = Some(lane.next_index);
+        }
     }
 
     /// Skips `owner` until it is resumed or has no items left. It gains no deficit meanwhile.

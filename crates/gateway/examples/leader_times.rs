@@ -1,4 +1,5 @@
-//! Times each step of the leader's state machine, without sockets, on a virtual clock:
+//! Times each step of the leader's state machine, without sockets, on a virtual clock, for single
+//! requests and for a backlog of backfill:
 //! `cargo run --release -p frostproof-gateway --example leader_times`.
 
 use std::{
@@ -22,6 +23,8 @@ const LATENCY_MS: usize = 90;
 const WARM_UP_MS: u64 = 18_000;
 const MEASURED_MS: u64 = 5000;
 const BACKLOG_SIZE: u64 = 32_000;
+/// The consecutive backfill requests of one group.
+const BACKFILL_RUN_SIZE: u64 = 200;
 
 struct Benchmark {
     manifest: Arc<Manifest>,
@@ -98,21 +101,25 @@ impl Benchmark {
         .0
     }
 
-    fn create_acceptance(&self, sequence: u64) -> StoreEvent {
+    fn create_acceptance(&self, sequence: u64, priority: Priority) -> StoreEvent {
+        let call_index = match priority {
+            Priority::Normal => sequence,
+            Priority::Backfill => sequence / BACKFILL_RUN_SIZE,
+        };
         let statement_hash = Hash::digest(&sequence.to_le_bytes());
         let header = RequestHeader {
             id: RequestId(*statement_hash.0.first_chunk().unwrap()),
-            group: self.manifest.get_document().groups[scatter_index(sequence, GROUP_COUNT)]
+            group: self.manifest.get_document().groups[scatter_index(call_index, GROUP_COUNT)]
                 .id
                 .clone(),
-            accepted_at_unix_ms: sequence / REQUESTS_PER_MS,
-            deadline_unix_ms: sequence / REQUESTS_PER_MS + 86_400_000,
+            accepted_at_unix_ms: call_index,
+            deadline_unix_ms: call_index + 86_400_000,
             statement_hash,
             authorization: RequesterSignature {
                 requester_key: PublicKey([0; 32]),
                 signature: Signature([0; 64]),
             },
-            priority: Priority::Normal,
+            priority,
             idempotency_key: None,
             release: None,
         };
@@ -127,21 +134,23 @@ impl Benchmark {
         }
     }
 
-    fn encode_result(&self, dispatch: &Dispatch) -> Bytes {
-        encode_message(&CoordinatorToGateway::Signed {
-            request_id: dispatch.request_id,
-            signature: self.signatures[&dispatch.descriptor_hash],
+    fn encode_result(&self, batch: &DispatchBatch) -> Bytes {
+        let results = batch.requests.iter().map(|request| SignedRequest {
+            request_id: request.request_id,
+            signature: self.signatures[&batch.descriptor_hash],
             attempt_count: 1,
             attempts: Vec::new(),
-        })
+        });
+        encode_message(&CoordinatorToGateway::SignedBatch(results.collect()))
     }
 
-    fn time_steady_load(&self) -> Times {
+    /// Returns the times and the number of signatures.
+    fn time_steady_load(&self, priority: Priority) -> (Times, u32) {
         let (mut gateway, mut times) = (self.create_standby(), Times::default());
         let document = self.manifest.get_document();
         let mut results = VecDeque::from(vec![Vec::<(PublicKey, Bytes)>::new(); LATENCY_MS]);
         let mut reports = vec![Vec::new(); SIGNER_COUNT];
-        let mut signed_count = 0;
+        let (mut signed_count, mut next_sequence, mut pending_count) = (0, 0, 0);
         gateway.start_term(get_now(0), 1);
         for now in (0..WARM_UP_MS + MEASURED_MS).map(get_now) {
             if now.unix_ms == WARM_UP_MS {
@@ -162,11 +171,18 @@ impl Benchmark {
                 };
                 gateway.handle_coordinator_message(now, coordinator.key, status);
             }
-            let sequences = now.unix_ms * REQUESTS_PER_MS..(now.unix_ms + 1) * REQUESTS_PER_MS;
+            let arrival_count = match priority {
+                Priority::Normal => REQUESTS_PER_MS,
+                Priority::Backfill => {
+                    (BACKLOG_SIZE - pending_count) / BACKFILL_RUN_SIZE * BACKFILL_RUN_SIZE
+                }
+            };
+            let sequences = next_sequence..next_sequence + arrival_count;
+            (next_sequence, pending_count) = (sequences.end, pending_count + arrival_count);
             let events = Vec::from_iter(
                 sequences
                     .clone()
-                    .map(|sequence| self.create_acceptance(sequence)),
+                    .map(|sequence| self.create_acceptance(sequence, priority)),
             );
             times.measure("queue the request", || {
                 events
@@ -195,12 +211,15 @@ impl Benchmark {
             let mut dispatches = Vec::new();
             times.measure("dispatch, and encode the outputs", || {
                 while let Some(output) = gateway.poll_output() {
-                    if let Output::Propose(command) = output {
-                        signed_count += 1;
-                        black_box(command.encode());
+                    if let Output::ProposeResults(_, commands) = output {
+                        signed_count += commands.len() as u32;
+                        pending_count -= commands.len() as u64;
+                        commands
+                            .iter()
+                            .for_each(|command| drop(black_box(command.encode())));
                     } else if let Output::SendToCoordinator(
                         key,
-                        GatewayToCoordinator::Dispatch(dispatch),
+                        GatewayToCoordinator::DispatchBatch(dispatch),
                     ) = output
                     {
                         black_box(encode_message(&dispatch));
@@ -245,14 +264,14 @@ impl Benchmark {
                 });
             }
         }
-        assert_eq!(signed_count, MEASURED_MS * REQUESTS_PER_MS);
-        times
+        (times, signed_count)
     }
 
     fn time_first_dispatch(&self) -> Times {
         let (mut gateway, mut times) = (self.create_standby(), Times::default());
-        let events =
-            Vec::from_iter((0..BACKLOG_SIZE).map(|sequence| self.create_acceptance(sequence)));
+        let events = Vec::from_iter(
+            (0..BACKLOG_SIZE).map(|sequence| self.create_acceptance(sequence, Priority::Normal)),
+        );
         times.measure("queue them all, as a standby", || {
             events
                 .into_iter()
@@ -263,7 +282,7 @@ impl Benchmark {
             let is_dispatch = |output| {
                 matches!(
                     output,
-                    Output::SendToCoordinator(_, GatewayToCoordinator::Dispatch(_))
+                    Output::SendToCoordinator(_, GatewayToCoordinator::DispatchBatch(_))
                 )
             };
             assert!(std::iter::from_fn(|| gateway.poll_output()).any(is_dispatch));
@@ -274,12 +293,13 @@ impl Benchmark {
 
 fn main() {
     let benchmark = Benchmark::new();
-    println!("Per signature, at {REQUESTS_PER_MS},000 a second:");
-    for (step, time) in benchmark.time_steady_load().0 {
-        println!(
-            "{:>10.2?}  {step}",
-            time / (MEASURED_MS * REQUESTS_PER_MS) as u32
-        );
+    for priority in [Priority::Normal, Priority::Backfill] {
+        let (times, signed_count) = benchmark.time_steady_load(priority);
+        let rate = u64::from(signed_count) * 1000 / MEASURED_MS;
+        println!("Per signature of priority {priority:?}, at {rate} a second:");
+        for (step, time) in times.0 {
+            println!("{:>10.2?}  {step}", time / signed_count);
+        }
     }
     println!("With {BACKLOG_SIZE} requests pending:");
     for (step, time) in benchmark.time_first_dispatch().0 {

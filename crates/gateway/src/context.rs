@@ -8,7 +8,7 @@ use std::{
 
 use frostproof_protocol::{
     Group, Hash, Manifest, PublicKey, RequestId, SigningKey,
-    wire::{GatewayToCoordinator, GatewayToSigner, encode_message},
+    wire::{GatewayToCoordinator, GatewayToSigner, TrafficClass, encode_message},
 };
 use frostproof_store::{Command, Outcome, RefusalCode, RequestResult, StoreReader};
 
@@ -28,6 +28,8 @@ pub struct Now {
 pub enum Output {
     /// The driver retries until the command is committed or the term ends.
     Propose(Box<Command>),
+    /// Like `Propose`, for the signatures of requests of one class.
+    ProposeResults(TrafficClass, Vec<Command>),
     SendToCoordinator(PublicKey, GatewayToCoordinator),
     SendToSigner(PublicKey, GatewayToSigner),
     /// May be delayed behind later outputs, but overtakes none.
@@ -72,6 +74,19 @@ impl Context {
         self.outputs.push_back(Output::Propose(Box::new(command)));
     }
 
+    pub(crate) fn create_finish_command(
+        &self,
+        sequence: u64,
+        request_id: RequestId,
+        result: RequestResult,
+    ) -> Command {
+        let outcome = Outcome {
+            finished_at_unix_ms: self.now.unix_ms,
+            result,
+        };
+        (self.reader).create_finish_command(sequence, request_id, outcome)
+    }
+
     pub(crate) fn propose_result(
         &mut self,
         sequence: u64,
@@ -79,13 +94,7 @@ impl Context {
         result: RequestResult,
     ) {
         let depends_on_edition = depends_on_edition(&result);
-        let outcome = Outcome {
-            finished_at_unix_ms: self.now.unix_ms,
-            result,
-        };
-        let command = self
-            .reader
-            .create_finish_command(sequence, request_id, outcome);
+        let command = self.create_finish_command(sequence, request_id, result);
         self.propose(match depends_on_edition {
             true => Command::InEdition {
                 digest: self.manifest.get_digest(),
@@ -98,6 +107,10 @@ impl Context {
     /// False while a later edition is being loaded, and until an upgrade has committed the first.
     pub(crate) fn is_edition_committed(&self) -> bool {
         self.reader.is_committed_edition(&self.manifest)
+    }
+
+    pub(crate) fn has_current_edition(&self) -> bool {
+        self.is_edition_committed() || self.reader.get_edition_head().is_none()
     }
 
     pub(crate) fn send_to_coordinator(&mut self, key: PublicKey, message: GatewayToCoordinator) {

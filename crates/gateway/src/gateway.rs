@@ -8,7 +8,9 @@ use std::{
 
 use frostproof_protocol::{
     Hash, Manifest, Name, PublicKey, Role, SignerEntry, SigningKey,
-    wire::{CoordinatorToGateway, DeclineReason, SignerToGateway},
+    wire::{
+        CoordinatorToGateway, DeclineReason, GatewayToCoordinator, SignedRequest, SignerToGateway,
+    },
 };
 use frostproof_store::{ClusterView, LocalRunningTime, StoreEvent, StoreReader};
 use frostproof_transport::LinkVersion;
@@ -19,7 +21,7 @@ use crate::{
     announcements::Announcements,
     blame::Blame,
     context::Context,
-    dispatch::{Answer, DeclineAnswer, Dispatcher},
+    dispatch::{DeclineAnswer, Dispatcher},
     handover::{Handover, Stall},
     reports::Reports,
     timekeeper::Timekeeper,
@@ -79,7 +81,7 @@ impl Gateway {
             is_isolated: false,
             handover: Handover::default(),
             context,
-            dispatcher: Dispatcher::new(),
+            dispatcher: Dispatcher::default(),
             blame: Blame::new(),
             announcements: Announcements::default(),
             reports: Reports::default(),
@@ -251,12 +253,16 @@ impl Gateway {
                 self.dispatcher
                     .handle_heartbeat(context, index, ready_signer_count, credit);
             }
-            CoordinatorToGateway::Pong { .. } => {}
+            CoordinatorToGateway::Pong {
+                sent_at_us,
+                signing_time_us,
+            } => {
+                let signing_time = Duration::from_micros(signing_time_us.into());
+                (self.dispatcher).handle_pong(context, index, sent_at_us, signing_time);
+            }
             _ if self.term.is_none() => {}
             CoordinatorToGateway::SignedBatch(results) => {
-                for result in results {
-                    self.handle_coordinator_message(now, sender, result.into());
-                }
+                self.dispatcher.handle_signatures(context, index, results)
             }
             CoordinatorToGateway::Signed {
                 request_id,
@@ -264,15 +270,13 @@ impl Gateway {
                 attempt_count,
                 attempts,
             } => {
-                let answer = Answer {
-                    coordinator_index: index,
+                let result = SignedRequest {
                     request_id,
                     signature,
                     attempt_count,
                     attempts,
-                    received_at: now.monotonic,
                 };
-                self.dispatcher.handle_signature(context, answer);
+                self.dispatcher.handle_signatures(context, index, [result]);
             }
             CoordinatorToGateway::PolicyDeclined {
                 request_id,
@@ -432,6 +436,21 @@ impl Gateway {
 
     pub fn list_stalled_groups(&self) -> impl Iterator<Item = StalledGroup> {
         self.dispatcher.list_stalled_groups()
+    }
+
+    /// Returns the pings that measure the distance to each coordinator. The driver of every gateway calls
+    /// this each [`REACHABILITY_INTERVAL`](crate::REACHABILITY_INTERVAL), and sends them at once.
+    pub fn take_coordinator_pings(&mut self, now: Now) -> Vec<(PublicKey, GatewayToCoordinator)> {
+        let sent_at_us = now.monotonic.as_micros() as u64;
+        (self.dispatcher.take_pings(now.monotonic).into_iter())
+            .map(|key| (key, GatewayToCoordinator::Ping { sent_at_us }))
+            .collect()
+    }
+
+    /// Returns the time from a dispatch to its result without queueing, if this gateway leads, or
+    /// `None` if it should not lead.
+    pub fn get_signing_delay(&self) -> Option<Duration> {
+        (self.dispatcher.get_signing_delay()).filter(|_| self.context.has_current_edition())
     }
 
     /// Returns the signers to which a follower's driver must send a `Ping`. It calls this every

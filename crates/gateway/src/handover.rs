@@ -173,11 +173,9 @@ impl Handover {
                 signer_bits[peer.index / 8] |= 1 << (peer.index % 8);
             }
         }
-        let is_current =
-            context.is_edition_committed() || context.reader.get_edition_head().is_none();
         self.own = Reachability {
             coordinators,
-            manifest_serial: match is_current {
+            manifest_serial: match context.has_current_edition() {
                 true => context.manifest.get_document().serial,
                 false => 0,
             },

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use frostproof_protocol::{
     Group, Hash, PublicKey,
-    wire::{Dispatch, GatewayToCoordinator},
+    wire::{DispatchBatch, GatewayToCoordinator},
 };
 use frostproof_store::MemberKey;
 
@@ -45,8 +45,8 @@ impl Context {
         self.get_unenrolled_mask(group) | unrecorded_mask.unwrap_or(&0)
     }
 
-    pub(crate) fn send_dispatch(&mut self, key: PublicKey, dispatch: Box<Dispatch>) {
-        let descriptor_hash = dispatch.descriptor_hash;
+    pub(crate) fn send_dispatch(&mut self, key: PublicKey, batch: DispatchBatch) {
+        let descriptor_hash = batch.descriptor_hash;
         let member_mask = (self.manifest.get_group_by_hash(&descriptor_hash))
             .map_or(0, |group| self.get_omitted_mask(group));
         let masks = self.omissions.announced_masks.entry(key).or_default();
@@ -58,6 +58,6 @@ impl Context {
             };
             self.send_to_coordinator(key, message);
         }
-        self.send_to_coordinator(key, GatewayToCoordinator::Dispatch(dispatch));
+        self.send_to_coordinator(key, GatewayToCoordinator::DispatchBatch(batch));
     }
 }

@@ -1,6 +1,6 @@
 //! The cryptographic checks of the state machine, as jobs that any thread can run.
 
-use frostproof_flow::{Cost, compute_cost};
+use frostproof_flow::Cost;
 
 use crate::{
     blame::{ExclusionCheck, ExclusionVerdict, Judgement, JudgementVerdict},
@@ -25,18 +25,13 @@ pub(crate) enum CheckResult {
 }
 
 impl Verification {
-    /// The check of one small signature costs one round.
+    /// The check of each small signature costs one round.
     pub fn get_cost(&self) -> Cost {
         match &self.0 {
-            Check::Signature(check) => compute_cost(check.get_size_bytes()),
+            Check::Signature(check) => check.get_cost(),
             // The reference library takes milliseconds for a package.
             Check::Shares(_) | Check::Exclusion(_) => Cost::MAX,
         }
-    }
-
-    /// Returns one verdict per verification, in order. They may be of any kinds and groups.
-    pub fn run_batch(verifications: Vec<Self>) -> Vec<Verdict> {
-        verifications.into_iter().map(Self::run).collect()
     }
 
     pub fn run(self) -> Verdict {

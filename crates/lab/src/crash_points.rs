@@ -123,14 +123,15 @@ impl Hooks<Gateway> for CrashPoints {
     ) {
         use frostproof_gateway::{
             Document,
-            Output::{Propose, SendDocument, SendToCoordinator},
+            Output::{Propose, ProposeResults, SendDocument, SendToCoordinator},
         };
 
         let name = match &output {
             SendToCoordinator(_, GatewayToCoordinator::Leader { .. }) => Some("announce_term"),
-            SendToCoordinator(_, GatewayToCoordinator::Dispatch(_)) => Some("send_dispatch"),
+            SendToCoordinator(_, GatewayToCoordinator::DispatchBatch(_)) => Some("send_dispatch"),
             SendDocument(_, Document::Case(_)) => Some("send_case"),
             SendDocument(_, Document::Evidence { .. }) => Some("send_evidence"),
+            ProposeResults(..) => Some("propose_result"),
             Propose(command) => match **command {
                 Command::Finish { .. } | Command::FinishAt { .. } => Some("propose_result"),
                 Command::OpenCase(_) => Some("propose_case"),

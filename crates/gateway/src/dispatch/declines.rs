@@ -104,10 +104,10 @@ impl Dispatcher {
         record.confirmation = Some(confirmation);
         if record.get_state().holds_credit() {
             record.lease_ends_at = record.lease_ends_at.max(now + FULL_TIMEOUT);
-            (self.timers).set_or_cancel(Timer::Request(id), pending.get_next_timeout());
+            pending.replace_timer(None, &mut self.shared_timers, &mut self.timers);
         }
         if pending.is_running_at(index) {
-            let timeout = self.groups.get_timeout(pending.group_index, 0);
+            let timeout = self.groups.get_timeout(pending, 0);
             let stage = Stage::Running {
                 coordinator_index: index,
                 hedge_at: now + timeout.min(FULL_TIMEOUT),

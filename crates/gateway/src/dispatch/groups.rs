@@ -1,20 +1,23 @@
 //! What the gateway knows of each group: its latency, its circuit and its share of each coordinator.
 
 use std::{
-    collections::{BTreeMap, HashMap, VecDeque},
+    collections::{BTreeMap, VecDeque},
     ops::{Index, IndexMut, Range},
-    sync::Arc,
+    sync::{Arc, LazyLock},
     time::Duration,
 };
 
-use frostproof_flow::{CircuitBreaker, LatencyEstimator};
+use foldhash::HashMap;
+use frostproof_flow::{CircuitBreaker, LatencyEstimator, SizeClass};
 use frostproof_frost::SignatureVerifier;
-use frostproof_protocol::{Group, Manifest, Name, Priority, RequestId};
+use frostproof_protocol::{Group, Manifest, Name, Priority, RequestId, wire::TrafficClass};
+use frostproof_store::Request;
 
 use super::{
-    MIN_MARGIN,
-    coordinators::{BACKFILL_SHARE_DIVISOR, CoordinatorIndex, Coordinators, Load},
-    request::RequestKey,
+    MIN_MARGIN, TURN_SIZE,
+    coordinators::{CoordinatorIndex, Coordinators, Load},
+    queues::ByClass,
+    request::{PendingRequest, RequestKey},
     terms::{Terms, TriedTerms},
 };
 use crate::Now;
@@ -33,7 +36,7 @@ pub(super) type GroupIndex = usize;
 pub(super) struct Groups {
     states: Vec<GroupState>,
     indexes: HashMap<Name, GroupIndex>,
-    /// Over all groups.
+    /// Of the live requests of all groups.
     latency: LatencyEstimator<32>,
 }
 
@@ -60,15 +63,20 @@ pub(super) struct GroupState {
     first_failure: Option<(Duration, Duration)>,
     pub last_signed_at: Option<Duration>,
     shares: Vec<Share>,
+    /// The time of the last acceptance, and how many small live requests in a row had that time.
+    last_acceptance: (u64, usize),
     latency: LatencyEstimator,
+    /// Backfill queues behind live requests, whose timeouts it must not lengthen.
+    backfill_latency: Option<Box<LatencyEstimator>>,
 }
 
 /// One group at one coordinator.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Share {
-    /// Its bytes are only those of large requests.
-    pub load: Load,
-    pub backfill_load: Load,
+    /// Their bytes are only those of large requests.
+    pub loads: ByClass<Load>,
+    /// The least time from the dispatch of a single request to the commit of its result.
+    min_latency: Option<Duration>,
     pub last_sent_at: Option<Duration>,
     /// The coordinator has failed a request that it tried at or after this time (S3).
     pub last_tried_at: Option<Duration>,
@@ -82,17 +90,9 @@ pub(super) struct Share {
 }
 
 impl Share {
-    /// Returns the load that limits a request of `priority`. Backfill keeps a part of its limit
-    /// however much the group's other requests hold.
-    pub(super) fn get_limiting_load(&self, priority: Priority) -> Load {
-        let scale = |total: usize, own: usize| match priority {
-            Priority::Normal => total,
-            Priority::Backfill => total.min(BACKFILL_SHARE_DIVISOR * own),
-        };
-        Load {
-            request_count: scale(self.load.request_count, self.backfill_load.request_count),
-            size_bytes: scale(self.load.size_bytes, self.backfill_load.size_bytes),
-        }
+    /// Returns the minimum before this sample.
+    pub(super) fn record_latency(&mut self, latency: Duration) -> Option<Duration> {
+        (self.min_latency).replace(self.min_latency.map_or(latency, |min| min.min(latency)))
     }
 }
 
@@ -132,7 +132,9 @@ impl Groups {
                 first_failure: None,
                 last_signed_at: None,
                 shares: Vec::new(),
+                last_acceptance: (0, 0),
                 latency: LatencyEstimator::default(),
+                backfill_latency: None,
             });
             self.states.len() - 1
         })
@@ -157,11 +159,18 @@ impl Groups {
 
     pub(super) fn record_latency(
         &mut self,
-        index: GroupIndex,
+        pending: &PendingRequest,
         latency: Duration,
         is_sampled: bool,
     ) {
-        self.states[index].latency.record(latency);
+        let state = &mut self.states[pending.group_index];
+        match pending.class {
+            TrafficClass::Backfill => state
+                .backfill_latency
+                .get_or_insert_default()
+                .record(latency),
+            TrafficClass::Single | TrafficClass::Release => state.latency.record(latency),
+        }
         if is_sampled {
             self.latency.record(latency);
         }
@@ -175,9 +184,21 @@ impl Groups {
         }
     }
 
-    /// Returns how long one coordinator should need for a request, at most.
-    pub(super) fn get_timeout(&self, index: GroupIndex, size_bytes: usize) -> Duration {
-        let own = &self.states[index].latency;
+    /// Returns how long one coordinator should need for `size_bytes` of the request's group and class, at most.
+    pub(super) fn get_timeout(&self, pending: &PendingRequest, size_bytes: usize) -> Duration {
+        let state = &self.states[pending.group_index];
+        let own = match (pending.class, &state.backfill_latency) {
+            (TrafficClass::Backfill, Some(latency)) => latency,
+            _ => &state.latency,
+        };
+        self.compute_timeout(own, size_bytes)
+    }
+
+    pub(super) fn get_live_timeout(&self, index: GroupIndex) -> Duration {
+        self.compute_timeout(&self.states[index].latency, 0)
+    }
+
+    fn compute_timeout(&self, own: &LatencyEstimator, size_bytes: usize) -> Duration {
         let latency = match own.has_samples() {
             true => self.get_latency().max(own.get_latency()),
             false => self.get_latency(),
@@ -202,8 +223,36 @@ impl IndexMut<GroupIndex> for Groups {
 }
 
 impl GroupState {
-    pub(super) fn get_share(&self, index: CoordinatorIndex) -> Share {
-        self.shares.get(index).copied().unwrap_or_default()
+    /// Returns the request's class. The requests of one call have one time of acceptance.
+    pub(super) fn add_request(&mut self, request: &Request) -> TrafficClass {
+        self.request_count += 1;
+        if request.header.priority == Priority::Backfill {
+            return TrafficClass::Backfill;
+        }
+        if SizeClass::from_size_bytes(request.statement.get_size_bytes()) == SizeClass::Large {
+            return TrafficClass::Single;
+        }
+        let (accepted_at_unix_ms, count) = &mut self.last_acceptance;
+        if std::mem::replace(accepted_at_unix_ms, request.header.accepted_at_unix_ms)
+            != *accepted_at_unix_ms
+        {
+            *count = 0;
+        }
+        *count += 1;
+        match *count > TURN_SIZE {
+            true => TrafficClass::Release,
+            false => TrafficClass::Single,
+        }
+    }
+
+    /// Returns whether the group has had a signature, and no failure since.
+    pub(super) fn is_signing(&self) -> bool {
+        self.last_signed_at.is_some() && self.first_failure.is_none()
+    }
+
+    pub(super) fn get_share(&self, index: CoordinatorIndex) -> &Share {
+        static UNUSED_SHARE: LazyLock<Share> = LazyLock::new(Share::default);
+        self.shares.get(index).unwrap_or_else(|| &UNUSED_SHARE)
     }
 
     pub(super) fn get_share_mut(&mut self, index: CoordinatorIndex) -> &mut Share {
@@ -246,7 +295,7 @@ impl GroupState {
         self.stalled_request_count -= usize::from(was_suspended);
         self.request_count -= 1;
         if self.request_count == 0 {
-            let is_idle = |share: &Share| share.load == Load::default();
+            let is_idle = |share: &Share| share.loads == ByClass::default();
             assert!(
                 self.shares.iter().all(is_idle) && !self.has_lapsed_dispatch,
                 "a group without requests holds no credit"

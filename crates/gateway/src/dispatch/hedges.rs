@@ -1,7 +1,6 @@
 //! Bounds the requests that are hedged at once, since hedges feed the queues that made them late.
 
-use std::collections::{HashMap, HashSet};
-
+use foldhash::{HashMap, HashSet};
 use frostproof_protocol::RequestId;
 
 use super::GroupIndex;

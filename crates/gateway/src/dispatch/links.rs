@@ -4,29 +4,32 @@ use std::time::Duration;
 
 use frostproof_protocol::{
     PublicKey, RequestId,
-    wire::{Credit, GatewayToCoordinator},
+    wire::{Credit, GatewayToCoordinator, TrafficClass},
 };
 
 use super::{
     CoordinatorIndex, DispatchState, Dispatcher, Stage, Timer,
-    coordinators::{HEARTBEAT_INTERVAL, MAX_SILENCE_TIMEOUT},
+    coordinators::{HEARTBEAT_INTERVAL, Health, MAX_SILENCE_TIMEOUT},
 };
 use crate::context::Context;
 
-/// The more work a new leader could repeat, the more heartbeat intervals it waits for `Retained`.
+/// The more live work a new leader could repeat, the more heartbeat intervals it waits for `Retained`.
 const REQUESTS_PER_ADOPTION_INTERVAL: usize = 256;
 
 impl Dispatcher {
     pub(crate) fn start_term(&mut self, context: &Context) {
         self.coordinators.term_started_at = context.now.monotonic;
         self.coordinators.last_progress_at = context.now.monotonic;
-        let interval_count = self.requests.len().div_ceil(REQUESTS_PER_ADOPTION_INTERVAL) as u32;
-        if interval_count > 0 {
-            self.timers.set(
-                Timer::Adoption,
-                context.now.monotonic
-                    + (HEARTBEAT_INTERVAL * interval_count).min(MAX_SILENCE_TIMEOUT),
-            );
+        let [single_count, release_count, backfill_count] = self.request_counts.0;
+        let interval_count =
+            (single_count + release_count).div_ceil(REQUESTS_PER_ADOPTION_INTERVAL);
+        let live_timeout = (HEARTBEAT_INTERVAL * interval_count as u32).min(MAX_SILENCE_TIMEOUT);
+        let backfill_timeout = MAX_SILENCE_TIMEOUT * u32::from(backfill_count > 0);
+        let timeouts = [live_timeout, live_timeout, backfill_timeout];
+        for (class, timeout) in TrafficClass::ALL.into_iter().zip(timeouts) {
+            if !timeout.is_zero() {
+                (self.timers).set(Timer::Adoption(class), context.now.monotonic + timeout);
+            }
         }
     }
 
@@ -35,7 +38,7 @@ impl Dispatcher {
         let was_isolated = self.coordinators.iter_responsive().next().is_none();
         let index = self.coordinators.connect(key, context.now.monotonic);
         self.coordinators.demote_returning(index);
-        self.has_new_credit = true;
+        self.queues.record_new_credit();
         if was_isolated {
             for group_index in self.groups.list_indexes() {
                 self.start_probe(context, group_index);
@@ -48,8 +51,8 @@ impl Dispatcher {
             return;
         };
         self.coordinators.disconnect(index);
-        self.fail_over_requests(context, index);
-        while let Some(id) = self.coordinators[index].request_ids.pop_first() {
+        self.fail_over_requests(context, index, Health::Failed);
+        for id in Vec::from_iter(self.coordinators[index].request_ids.iter().copied()) {
             self.set_dispatch_state(id, index, DispatchState::Closed);
         }
     }
@@ -61,13 +64,11 @@ impl Dispatcher {
         key: &PublicKey,
     ) -> Option<CoordinatorIndex> {
         let index = self.coordinators.find_connected(key)?;
-        self.has_new_credit |= self
-            .coordinators
-            .record_message(index, context.now.monotonic);
-        // Long latencies mean busy machines, where stalls are common and a false alarm repeats much work.
-        let min_timeout = self.groups.get_latency() / 2;
-        while let Some(silent_index) = self.coordinators.take_silent(min_timeout) {
-            self.fail_over_requests(context, silent_index);
+        if (self.coordinators).record_message(index, context.now.monotonic) {
+            self.queues.record_new_credit();
+        }
+        while let Some((index, health)) = self.coordinators.take_silent(self.groups.get_latency()) {
+            self.fail_over_requests(context, index, health);
         }
         Some(index)
     }
@@ -80,17 +81,44 @@ impl Dispatcher {
         credit: Credit,
     ) {
         let state = &mut self.coordinators[index];
-        state.record_heartbeat(context.now.monotonic);
         state.has_sent_status = true;
         state.window.set_credit(credit);
-        self.has_new_credit = true;
+        self.queues.record_new_credit();
         let had_ready_signers =
             std::mem::replace(&mut state.has_ready_signers, ready_signer_count > 0);
         match (had_ready_signers, ready_signer_count) {
-            (true, 0) => self.fail_over_requests(context, index),
+            (true, 0) => self.fail_over_requests(context, index, Health::Failed),
             (false, 1..) => self.coordinators.demote_returning(index),
             _ => {}
         }
+    }
+
+    pub(crate) fn take_pings(&mut self, now: Duration) -> Vec<PublicKey> {
+        self.coordinators.take_pings(now)
+    }
+
+    pub(crate) fn handle_pong(
+        &mut self,
+        context: &Context,
+        index: CoordinatorIndex,
+        sent_at_us: u64,
+        signing_time: Duration,
+    ) {
+        self.coordinators[index].record_pong(context.now.monotonic, sent_at_us, signing_time);
+        self.queues.record_new_credit();
+    }
+
+    /// Counts no demotions, of which only the leader knows. A coordinator of release 0.3.0 answers no
+    /// ping, and so is equally near to all gateways.
+    pub(crate) fn get_signing_delay(&self) -> Option<Duration> {
+        let iter_distances = || {
+            (self.coordinators.iter_responsive())
+                .filter_map(|(_, state)| state.has_ready_signers.then_some(&state.distance))
+        };
+        (iter_distances()
+            .filter_map(|distance| distance.get_signing_delay())
+            .min())
+        .or(iter_distances().next().map(|_| Duration::ZERO))
     }
 
     pub(crate) fn handle_retained(
@@ -120,29 +148,25 @@ impl Dispatcher {
         let state = &self.coordinators[index];
         if state.may_report_retained
             && !state.request_ids.contains(&id)
-            && state.window.get_free_count() > 0
             && self.requests.get(&id).is_some_and(|pending| {
                 !pending.is_reauthorized
                     && self.groups[pending.group_index].entry.is_some()
                     && pending
                         .find_dispatch(index)
                         .is_none_or(|record| !record.has_failed)
-                    && state.window.has_room(
-                        Default::default(),
-                        pending.get_size_bytes(),
-                        Default::default(),
-                    )
+                    && state.window.get_free_count(pending.class) > 0
+                    && state.window.has_free_bytes(0, pending.get_size_bytes())
             })
         {
             context.metrics.adopted_requests.inc();
-            self.start_dispatch(context, id, index, false);
+            self.record_adopted_dispatch(context, id, index);
         }
     }
 
-    pub(super) fn is_awaiting_retained(&self) -> bool {
+    pub(super) fn is_awaiting_retained(&self, class: TrafficClass) -> bool {
         (self.coordinators.iter_responsive())
             .any(|(_, state)| state.has_sent_status && state.may_report_retained)
-            && self.timers.contains(&Timer::Adoption)
+            && self.timers.contains(&Timer::Adoption(class))
     }
 
     /// Returns the least silence after which the leader lacks a coordinator. Call it once per comparison.
@@ -199,17 +223,22 @@ impl Dispatcher {
                     .latency
                     .has_samples()
                     .then(|| state.latency.get_latency());
-                (state.window.used.request_count, latency.unwrap_or_default())
+                (state.window.count_active(), latency.unwrap_or_default())
             })
     }
 
     /// Queues the requests that wait for this coordinator. It may still finish them, so a false
     /// alarm costs only the repeated work.
-    fn fail_over_requests(&mut self, context: &Context, index: CoordinatorIndex) {
-        self.has_new_credit = true;
-        let ids = self.coordinators[index].request_ids.iter().copied();
-        for id in Vec::from_iter(ids.filter(|id| self.requests[id].is_running_at(index))) {
-            self.set_stage(context, id, Stage::Queued { is_probe: false });
+    fn fail_over_requests(&mut self, context: &Context, index: CoordinatorIndex, health: Health) {
+        self.queues.record_new_credit();
+        let requests = (self.coordinators[index].request_ids.iter())
+            .map(|id| &self.requests[id])
+            .filter(|pending| health == Health::Failed || pending.class != TrafficClass::Backfill)
+            .filter(|pending| pending.is_running_at(index));
+        let mut keys = Vec::from_iter(requests.map(|pending| pending.key));
+        keys.sort_unstable();
+        for key in keys {
+            self.set_stage(context, key.id, Stage::Queued { is_probe: false });
         }
     }
 }

@@ -1,60 +1,65 @@
 //! Sends each pending request to a coordinator, and to further ones until it is finished (P2, S3).
 //!
-//! First dispatches, hedges and probes all wait in one fair queue, oldest first, and take their
-//! group's share of a coordinator's credit. So a group's failures cost only that group (P9).
+//! First dispatches, hedges and probes all wait in the fair queue of their class, oldest first, and take
+//! their group's share of a coordinator's credit. So a group's failures cost only that group (P9).
 
 mod authorizations;
+mod backfill_window;
+mod batches;
 mod coordinators;
 mod deadlines;
 mod declines;
 mod groups;
 mod hedges;
 mod links;
+mod queues;
 mod refusals;
 mod request;
 mod results;
 mod retries;
 mod selection;
+mod shadow_requests;
+mod shared_timers;
+mod signature_checks;
 mod terms;
-mod trials;
 mod withdrawals;
 
-use std::{
-    collections::{BTreeSet, HashMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use frostproof_flow::{Cost, FairQueue, ROUND_COST, SizeClass, Timers, compute_cost};
+use foldhash::HashMap;
+use frostproof_flow::Timers;
 use frostproof_protocol::{
-    Priority, RequestId,
-    wire::{Dispatch, GatewayToCoordinator},
+    RequestId,
+    wire::{GatewayToCoordinator, TrafficClass},
 };
 use frostproof_store::Request;
 
 pub use self::groups::StalledGroup;
-pub(crate) use self::{
-    coordinators::MAX_CREDIT_BYTES,
-    declines::DeclineAnswer,
-    results::{Answer, SignatureCheck, SignatureVerdict},
-};
 use self::{
+    backfill_window::{BackfillWindow, LiveSample},
     coordinators::{CoordinatorIndex, Coordinators},
     deadlines::Deadlines,
     groups::{GroupIndex, Groups},
     hedges::Hedges,
+    queues::{ByClass, Queues},
     refusals::Refusals,
-    request::{DispatchState, PendingRequest, RequestKey, Stage},
-    selection::{Selection, select_coordinator},
+    request::{DispatchState, PendingRequest, Stage},
+    shared_timers::{SharedTimerIndex, SharedTimers},
+    signature_checks::SignatureChecks,
     terms::get_terms,
+};
+pub(crate) use self::{
+    coordinators::MAX_CREDIT_BYTES,
+    declines::DeclineAnswer,
+    signature_checks::{SignatureCheck, SignatureVerdict},
 };
 use crate::context::Context;
 
-/// The rounds in one turn of a group, whose members then wake once for all of them. A coordinator
+/// The single requests in one turn of a group, whose members then wake once for all of them. A coordinator
 /// gets requests only while it has credit for a whole turn (`journal/overload.md`).
 const TURN_SIZE: usize = 16;
-/// A coordinator sends the packages of a batch serially, so a larger one is split.
-const MAX_BATCH_SIZE: usize = 4 * TURN_SIZE;
+/// The most requests in one message, and about those in one turn of a release or of a group's backfill.
+const MAX_BATCH_SIZE: usize = 256;
 /// How long a case about a request delays its next dispatch (P4).
 const CASE_HOLD_TIMEOUT: Duration = Duration::from_secs(1);
 /// The shortest lease of a dispatch. A coordinator that has not answered by then has failed (S3).
@@ -62,64 +67,45 @@ const FULL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A smaller delay is not worth a reaction.
 const MIN_MARGIN: Duration = Duration::from_millis(10);
 
-type Lane = (GroupIndex, Priority, SizeClass);
-
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Timer {
     Request(RequestId),
+    /// Stands for the `Request` timers of a batch.
+    Batch(SharedTimerIndex),
     Hold(RequestId),
     /// Not cancelled when the confirmation ends.
     DeclineRelay(RequestId, CoordinatorIndex),
     Probe(GroupIndex),
     Expiry(GroupIndex),
-    Trial(CoordinatorIndex),
-    /// A new leader dispatches nothing until this fires, or all coordinators have sent `Retained`.
-    Adoption,
+    ShadowRequest(CoordinatorIndex),
+    BackfillPacing,
+    /// A new leader dispatches nothing of the class until this fires, or all coordinators have sent `Retained`.
+    Adoption(TrafficClass),
 }
 
+#[derive(Default)]
 pub(crate) struct Dispatcher {
     /// A standby neither refuses nor authorizes, since its edition may be corrected before it leads.
     is_leading: bool,
     requests: HashMap<RequestId, PendingRequest>,
     groups: Groups,
     coordinators: Coordinators,
-    /// Holds exactly the requests whose stage is `Queued`. A lane without credit is paused.
-    queue: FairQueue<Lane, RequestKey>,
-    /// Whether a paused lane may have become able to dispatch.
-    has_new_credit: bool,
-    /// Whether the last pass over the queue ended because no coordinator had credit.
-    is_saturated: bool,
+    request_counts: ByClass<usize>,
+    queues: Queues,
+    backfill_window: BackfillWindow,
+    /// The signed single requests whose commit ends a measurement for `backfill_window`, with their dispatch times.
+    committing_samples: HashMap<RequestId, (GroupIndex, CoordinatorIndex, Duration)>,
     hedges: Hedges,
     timers: Timers<Timer>,
+    shared_timers: SharedTimers,
     deadlines: Deadlines,
     refusals: Refusals,
     /// Requests of a replaced key for which the group or its members do not accept this gateway's.
     unauthorized_ids: BTreeSet<RequestId>,
-    checks: VecDeque<SignatureCheck>,
+    checks: SignatureChecks,
 }
 
 impl Dispatcher {
-    pub(crate) fn new() -> Self {
-        Self {
-            is_leading: false,
-            requests: HashMap::new(),
-            groups: Groups::default(),
-            coordinators: Coordinators::default(),
-            queue: FairQueue::new(|(_, priority, _)| match priority {
-                Priority::Normal => TURN_SIZE as Cost * ROUND_COST,
-                Priority::Backfill => ROUND_COST,
-            }),
-            has_new_credit: false,
-            is_saturated: false,
-            hedges: Hedges::default(),
-            timers: Timers::default(),
-            deadlines: Deadlines::default(),
-            refusals: Refusals::default(),
-            unauthorized_ids: BTreeSet::new(),
-            checks: VecDeque::new(),
-        }
-    }
-
     pub(crate) fn add_request(
         &mut self,
         context: &mut Context,
@@ -130,7 +116,12 @@ impl Dispatcher {
         let group_index = self
             .groups
             .find_or_add_index(&context.manifest, &request.header.group);
-        self.groups[group_index].request_count += 1;
+        let class = self.groups[group_index].add_request(&request);
+        self.request_counts[class] += 1;
+        if class == TrafficClass::Single {
+            let (now, unix_ms) = (context.now.monotonic, request.header.accepted_at_unix_ms);
+            (self.backfill_window).record_live_request(now, unix_ms, self.is_leading);
+        }
         self.deadlines.add_request(sequence, &request.header);
         let previous = (self.requests).insert(
             id,
@@ -138,6 +129,7 @@ impl Dispatcher {
                 sequence,
                 request,
                 group_index,
+                class,
                 !self.is_leading,
                 context.now.monotonic,
             ),
@@ -155,6 +147,22 @@ impl Dispatcher {
 
     /// Called when an outcome of the request is committed, whoever proposed it.
     pub(crate) fn handle_finished(&mut self, context: &mut Context, id: RequestId) {
+        if let Some((group_index, index, sent_at)) = self.committing_samples.remove(&id) {
+            let (now, share) = (
+                context.now.monotonic,
+                self.groups[group_index].get_share_mut(index),
+            );
+            let sample = LiveSample {
+                sent_at,
+                min_latency: share.record_latency(now - sent_at),
+            };
+            (self.backfill_window).record_live_result(
+                now,
+                sample,
+                self.coordinators.get_bulk_load(),
+            );
+            self.queues.record_new_credit();
+        }
         self.refusals.remove_refusal(&id);
         self.remove_request(context, id, None);
     }
@@ -186,138 +194,31 @@ impl Dispatcher {
         while let Some(timer) = self.timers.pop_expired(context.now.monotonic) {
             match timer {
                 Timer::Request(id) => self.handle_request_timeout(context, id),
+                Timer::Batch(index) => self.split_shared_timer(index),
                 Timer::Hold(id) => self.release_hold(context, id),
                 Timer::DeclineRelay(id, index) => {
                     self.relay_decline_query(context, id, index);
                 }
                 Timer::Probe(group_index) => self.start_probe(context, group_index),
                 Timer::Expiry(group_index) => self.refuse_expired_requests(context, group_index),
-                Timer::Trial(index) => self.expire_trial(context, index),
-                Timer::Adoption => {}
+                Timer::ShadowRequest(index) => self.expire_shadow_request(context, index),
+                Timer::Adoption(_) | Timer::BackfillPacing => {}
             }
         }
     }
 
-    /// Proposes refusals, and dispatches at most one batch, so that the driver can send it at once.
-    pub(crate) fn dispatch_requests(&mut self, context: &mut Context) {
-        if !std::mem::replace(&mut self.is_leading, true) {
-            self.handle_manifest(context);
-        }
-        self.refusals.propose_refusals(context);
-        if self.is_awaiting_retained() {
-            return;
-        }
-        if std::mem::take(&mut self.has_new_credit) {
-            self.coordinators.divide_total_window();
-            self.queue.resume_all_owners();
-        }
-        let (mut batch_index, mut batch_size) = (None, 0);
-        self.is_saturated = false;
-        let is_burst = self.queue.count_ready_owners() >= TURN_SIZE;
-        while batch_size < MAX_BATCH_SIZE
-            && let Some((&lane, &RequestKey { id, .. })) = self.queue.peek()
-        {
-            let (pending, group) = (&self.requests[&id], &mut self.groups[lane.0]);
-            if self.timers.contains(&Timer::Hold(id)) {
-                self.set_stage(context, id, Stage::Held);
-                continue;
-            }
-            let is_admitted = !group.breaker.is_open()
-                || pending.stage == Stage::Queued { is_probe: true }
-                || group.tried_terms.admit_request(pending);
-            let Some(entry) = group.entry.as_ref().filter(|_| is_admitted) else {
-                self.set_stage(context, id, Stage::Suspended);
-                continue;
-            };
-            match select_coordinator(&self.coordinators, group, pending, batch_index) {
-                // P4: without the proof of a cheater, each further coordinator would select it again.
-                Selection::Coordinator(_)
-                    if pending.has_delayed_reports(&self.coordinators, context.now.monotonic) =>
-                {
-                    self.queue.pause_owner(&lane)
-                }
-                Selection::Coordinator(index) => {
-                    let Request { header, statement } = &*pending.request;
-                    let dispatch = Box::new(Dispatch {
-                        request_id: id,
-                        descriptor_hash: entry.descriptor_hash,
-                        statement: statement.clone(),
-                        authorization: header.authorization,
-                        // Backfill gets no covering sets. A probe will probably fail, and a burst, as
-                        // after a failover, leaves no capacity to spare. An earlier dispatch may have used
-                        // the attempts that P4 allows a cheater.
-                        priority: if group.breaker.is_open()
-                            || is_burst
-                            || pending.may_have_attempts()
-                        {
-                            Priority::Backfill
-                        } else {
-                            header.priority
-                        },
-                    });
-                    context.metrics.dispatches.inc();
-                    (context.metrics.redispatches).inc_by(u64::from(pending.dispatch_count > 0));
-                    // The requests of a batch are late together, so only its first rates the coordinator.
-                    if batch_index != Some(index) && pending.is_representative() {
-                        self.groups[lane.0]
-                            .get_share_mut(index)
-                            .sampled_id
-                            .get_or_insert(id);
-                    }
-                    self.start_trial(context, id, index, &dispatch);
-                    context.send_dispatch(self.coordinators[index].key, dispatch);
-                    self.queue.pop();
-                    self.start_dispatch(context, id, index, true);
-                    (batch_index, batch_size) = (Some(index), batch_size + 1);
-                }
-                _ if !self.has_free_credit() => return self.is_saturated = true,
-                Selection::NoCredit => self.queue.pause_owner(&lane),
-                Selection::Exhausted => self.set_stage(context, id, Stage::Suspended),
+    fn split_shared_timer(&mut self, index: SharedTimerIndex) {
+        for id in self.shared_timers.list_request_ids(index) {
+            if (self.requests.get(&id)).is_some_and(|pending| pending.has_shared_timer(index)) {
+                self.update_timer(id);
             }
         }
     }
 
-    fn has_free_credit(&self) -> bool {
-        (self.coordinators.iter_responsive())
-            .any(|(_, state)| state.window.get_free_count() >= TURN_SIZE)
-    }
-
-    /// `is_timed` is false for a request that the coordinator had before this leader knew.
-    fn start_dispatch(
-        &mut self,
-        context: &Context,
-        id: RequestId,
-        index: CoordinatorIndex,
-        is_timed: bool,
-    ) {
-        let now = context.now.monotonic;
+    /// Call it after each change of the request's stage or of one of its leases.
+    fn update_timer(&mut self, id: RequestId) {
         let pending = self.requests.get_mut(&id).expect("the request is pending");
-        // A coordinator's own timeout allows for twice the bytes, and its retry should precede a hedge.
-        let timeout = (self.groups).get_timeout(pending.group_index, 2 * pending.get_size_bytes());
-        // A large request shares the coordinator's uplink with all that were dispatched before it.
-        let preceding_bytes = match pending.get_size_class() {
-            SizeClass::Small => 0,
-            SizeClass::Large => self.coordinators[index].window.get_held_bytes(),
-        };
-        let lease = (self.groups).get_timeout(
-            pending.group_index,
-            preceding_bytes + pending.get_size_bytes(),
-        );
-        let group = &mut self.groups[pending.group_index];
-        let backoff_factor = match pending.was_suspended {
-            true => 1,
-            false => 2_u32.saturating_pow(pending.dispatch_count),
-        };
-        group.get_share_mut(index).last_sent_at = Some(now);
-        let is_probe = pending.is_probe_of_stall(group);
-        pending.record_dispatch(index, now, lease.max(FULL_TIMEOUT), is_timed, is_probe);
-        pending.set_dispatch_state(index, DispatchState::Active, &mut self.coordinators, group);
-        self.coordinators.record_dispatch(index);
-        let stage = Stage::Running {
-            coordinator_index: index,
-            hedge_at: now + timeout.saturating_mul(backoff_factor).min(FULL_TIMEOUT),
-        };
-        self.set_stage(context, id, stage);
+        pending.replace_timer(None, &mut self.shared_timers, &mut self.timers);
     }
 
     /// Moves the request between the fair queue, the circuit breaker and the timers.
@@ -326,18 +227,12 @@ impl Dispatcher {
         let group = &mut self.groups[pending.group_index];
         let breaker = &mut group.breaker;
         match std::mem::replace(&mut pending.stage, stage) {
-            Stage::Queued { .. } => self.queue.remove_sorted(&pending.get_lane(), &pending.key),
+            Stage::Queued { .. } => self.queues.remove_request(pending),
             Stage::Suspended => breaker.remove_item(pending.key),
             Stage::Running { .. } | Stage::Held => {}
         }
         match stage {
-            Stage::Queued { .. } => {
-                let cost = compute_cost(pending.get_size_bytes());
-                self.queue
-                    .push_sorted(pending.get_lane(), pending.key, cost);
-                // As the new head of a paused lane, a retry may have other coordinators to go to.
-                self.has_new_credit |= pending.dispatch_count > 0;
-            }
+            Stage::Queued { .. } => self.queues.push_request(pending),
             Stage::Suspended => {
                 group.stalled_request_count += usize::from(!pending.was_suspended);
                 pending.was_suspended = true;
@@ -351,17 +246,15 @@ impl Dispatcher {
             }
             Stage::Running { .. } | Stage::Held => {}
         }
-        self.timers
-            .set_or_cancel(Timer::Request(id), pending.get_next_timeout());
+        pending.replace_timer(None, &mut self.shared_timers, &mut self.timers);
     }
 
     fn set_dispatch_state(&mut self, id: RequestId, index: CoordinatorIndex, state: DispatchState) {
         let pending = self.requests.get_mut(&id).expect("the request is pending");
         let group = &mut self.groups[pending.group_index];
         pending.set_dispatch_state(index, state, &mut self.coordinators, group);
-        self.timers
-            .set_or_cancel(Timer::Request(id), pending.get_next_timeout());
-        self.has_new_credit = true;
+        pending.replace_timer(None, &mut self.shared_timers, &mut self.timers);
+        self.queues.record_new_credit();
     }
 
     /// Cancels the request at every coordinator but the one that has finished it.
@@ -375,14 +268,17 @@ impl Dispatcher {
             return;
         };
         let group = &mut self.groups[pending.group_index];
-        self.queue.remove_sorted(&pending.get_lane(), &pending.key);
-        group.breaker.remove_item(pending.key);
+        self.request_counts[pending.class] -= 1;
+        match pending.stage {
+            Stage::Queued { .. } => self.queues.remove_request(&pending),
+            Stage::Suspended => group.breaker.remove_item(pending.key),
+            Stage::Running { .. } | Stage::Held => {}
+        }
         let successor = group.tried_terms.remove_request(&pending);
         self.hedges.remove(pending.group_index, &request_id);
-        self.timers.cancel(Timer::Request(request_id));
+        pending.cancel_timer(&mut self.shared_timers, &mut self.timers);
         self.unauthorized_ids.remove(&request_id);
-        self.deadlines
-            .remove_request(pending.key.sequence, request_id);
+        self.deadlines.remove_request(pending.key.sequence);
         while let Some(record) =
             (pending.dispatches.iter()).find(|record| record.get_state() != DispatchState::Closed)
         {
@@ -394,7 +290,7 @@ impl Dispatcher {
             }
         }
         group.remove_request(pending.was_suspended);
-        self.has_new_credit = true;
+        self.queues.record_new_credit();
         if let Some(key) = successor {
             self.resume_request(context, key.id);
         }

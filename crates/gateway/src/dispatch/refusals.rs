@@ -1,12 +1,13 @@
 //! Refuses requests, for the causes that the gateway verifies itself (S3).
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::{HashMap, HashSet};
 use frostproof_flow::{FairQueue, ROUND_COST};
 use frostproof_protocol::{Group, MemberIndex, Name, PolicyReason, RequestId};
 use frostproof_store::{RefusalCode, RequestResult};
 
-use super::{Dispatcher, GroupIndex, MAX_BATCH_SIZE};
+use super::{Dispatcher, GroupIndex, batches::SINGLE_RUN_SIZE};
 use crate::context::{Context, depends_on_edition};
 
 #[derive(Default)]
@@ -14,7 +15,7 @@ pub(super) struct Refusals {
     /// Decided, and not proposed yet, with each request's sequence.
     results: HashMap<RequestId, (u64, RequestResult)>,
     queue: FairQueue<GroupIndex, RequestId>,
-    /// One batch at most, so that thousands of refusals do not delay the other groups' commits.
+    /// Few, so that thousands of refusals do not delay the other groups' commits.
     proposed_ids: HashSet<RequestId>,
     /// The sequence of each request whose refusal commits only under the loaded edition.
     conditional_sequences: BTreeMap<RequestId, u64>,
@@ -31,7 +32,7 @@ impl Refusals {
     }
 
     pub(super) fn propose_refusals(&mut self, context: &mut Context) {
-        while self.proposed_ids.len() < MAX_BATCH_SIZE
+        while self.proposed_ids.len() < SINGLE_RUN_SIZE
             && let Some((_, id)) = self.queue.pop()
         {
             if let Some((sequence, result)) = self.results.remove(&id) {

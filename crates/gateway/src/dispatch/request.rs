@@ -2,18 +2,21 @@
 
 use std::{sync::Arc, time::Duration};
 
-use frostproof_flow::SizeClass;
+use frostproof_flow::{SizeClass, Timers};
 use frostproof_protocol::{
-    Group, MemberIndex, PolicyDecline, PolicyReason, Priority, RequestId, Signed,
-    wire::DeclineQuery,
+    Group, MemberIndex, PolicyDecline, PolicyReason, RequestId, Signed,
+    wire::{DeclineQuery, TrafficClass},
 };
 use frostproof_store::Request;
+use smallvec::SmallVec;
 
 use super::{
-    Lane,
+    Timer,
     coordinators::{CoordinatorIndex, Coordinators, Load, is_medium},
     declines::{Confirmation, SlowDenials},
     groups::{GroupIndex, GroupState},
+    queues::Lane,
+    shared_timers::{SharedTimerIndex, SharedTimers},
 };
 
 /// How long a lapsed dispatch may go on, and so the longest latency that a group can be found to have.
@@ -30,11 +33,13 @@ pub(super) struct PendingRequest {
     pub request: Arc<Request>,
     pub key: RequestKey,
     pub group_index: GroupIndex,
+    pub class: TrafficClass,
     pub stage: Stage,
+    timer: RequestTimer,
     /// When this gateway learned of the request.
     pub received_at: Duration,
     /// The latest dispatch to each coordinator.
-    pub dispatches: Vec<DispatchRecord>,
+    pub dispatches: SmallVec<[DispatchRecord; 1]>,
     pub dispatch_count: u32,
     /// An earlier leader may have sent it to any coordinator.
     is_inherited: bool,
@@ -44,6 +49,13 @@ pub(super) struct PendingRequest {
     /// A coordinator may retain it with the authorization that signers no longer honour.
     pub is_reauthorized: bool,
     pub slow_denials: Option<Box<SlowDenials>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RequestTimer {
+    None,
+    Own,
+    Shared(SharedTimerIndex),
 }
 
 /// What the next dispatch waits for. Earlier dispatches may succeed in any stage.
@@ -104,9 +116,8 @@ impl DispatchRecord {
         self.state
     }
 
-    /// Returns the charges to the coordinator's active, parked, probing and medium loads, and to the group's
-    /// share and its backfill part.
-    fn compute_loads(&self, size_bytes: usize, priority: Priority) -> [Load; 6] {
+    /// Returns the charges to the coordinator's active, parked, probing and medium loads, and to the group's share.
+    fn compute_loads(&self, size_bytes: usize) -> [Load; 5] {
         let create_load = |is_counted: bool, size_bytes: usize| Load {
             request_count: is_counted.into(),
             size_bytes: size_bytes * usize::from(is_counted),
@@ -123,7 +134,6 @@ impl DispatchRecord {
             create_load(is_active && self.is_probe, size_bytes),
             create_load(is_active && is_medium(size_bytes), size_bytes),
             create_load(holds_credit, large_bytes),
-            create_load(holds_credit && priority == Priority::Backfill, large_bytes),
         ]
     }
 }
@@ -133,6 +143,7 @@ impl PendingRequest {
         sequence: u64,
         request: Arc<Request>,
         group_index: GroupIndex,
+        class: TrafficClass,
         is_inherited: bool,
         received_at: Duration,
     ) -> Self {
@@ -143,9 +154,11 @@ impl PendingRequest {
             },
             request,
             group_index,
+            class,
             stage: Stage::Held,
+            timer: RequestTimer::None,
             received_at,
-            dispatches: Vec::new(),
+            dispatches: SmallVec::new(),
             dispatch_count: 0,
             is_inherited,
             has_failed: false,
@@ -190,11 +203,7 @@ impl PendingRequest {
     }
 
     pub(super) fn get_lane(&self) -> Lane {
-        (
-            self.group_index,
-            self.request.header.priority,
-            self.get_size_class(),
-        )
+        (self.group_index, self.get_size_class())
     }
 
     pub(super) fn is_running_at(&self, index: CoordinatorIndex) -> bool {
@@ -225,6 +234,41 @@ impl PendingRequest {
             .min()
     }
 
+    pub(super) fn has_shared_timer(&self, index: SharedTimerIndex) -> bool {
+        self.timer == RequestTimer::Shared(index)
+    }
+
+    /// Joins the timer at `shared_index`, or else sets the request's own to its next timeout.
+    pub(super) fn replace_timer(
+        &mut self,
+        shared_index: Option<SharedTimerIndex>,
+        shared_timers: &mut SharedTimers,
+        timers: &mut Timers<Timer>,
+    ) {
+        self.cancel_timer(shared_timers, timers);
+        if let Some(index) = shared_index {
+            shared_timers.add_request(index, self.key.id);
+            self.timer = RequestTimer::Shared(index);
+        } else if let Some(timeout) = self.get_next_timeout() {
+            timers.set(Timer::Request(self.key.id), timeout);
+            self.timer = RequestTimer::Own;
+        }
+    }
+
+    pub(super) fn cancel_timer(
+        &mut self,
+        shared_timers: &mut SharedTimers,
+        timers: &mut Timers<Timer>,
+    ) {
+        match std::mem::replace(&mut self.timer, RequestTimer::None) {
+            RequestTimer::Own => timers.cancel(Timer::Request(self.key.id)),
+            RequestTimer::Shared(index) if shared_timers.remove_request(index) => {
+                timers.cancel(Timer::Batch(index))
+            }
+            RequestTimer::Shared(_) | RequestTimer::None => {}
+        }
+    }
+
     /// The caller then sets the dispatch's state to `Active`.
     pub(super) fn record_dispatch(
         &mut self,
@@ -234,9 +278,9 @@ impl PendingRequest {
         is_timed: bool,
         is_probe: bool,
     ) {
-        let is_previous =
-            |record: &mut DispatchRecord| record.coordinator_index == coordinator_index;
-        let mut previous = self.dispatches.extract_if(.., is_previous).next();
+        let mut previous = (self.dispatches.iter())
+            .position(|record| record.coordinator_index == coordinator_index)
+            .map(|index| self.dispatches.remove(index));
         // The answers to its queries may still be on their way.
         let confirmation = (previous.as_mut()).and_then(|record| record.confirmation.take());
         let (state, timed_from) = match previous {
@@ -274,24 +318,23 @@ impl PendingRequest {
         group: &mut GroupState,
     ) {
         let (id, size_bytes) = (self.key.id, self.get_size_bytes());
-        let priority = self.request.header.priority;
+        let class = self.class;
         let record = self
             .find_dispatch_mut(index)
             .expect("the dispatch is recorded");
-        let previous_loads = record.compute_loads(size_bytes, priority);
+        let previous_loads = record.compute_loads(size_bytes);
         let previous = std::mem::replace(&mut record.state, state);
-        let loads = record.compute_loads(size_bytes, priority);
+        let loads = record.compute_loads(size_bytes);
         group.has_lapsed_dispatch &= previous != DispatchState::Lapsed;
         group.has_lapsed_dispatch |= state == DispatchState::Lapsed;
         let (coordinator, share) = (&mut coordinators[index], group.get_share_mut(index));
         let window = &mut coordinator.window;
         let totals = [
-            &mut window.used,
+            &mut window.active[class],
             &mut window.parked,
             &mut window.probing,
             &mut window.medium,
-            &mut share.load,
-            &mut share.backfill_load,
+            &mut share.loads[class],
         ];
         for (total, (previous, next)) in totals
             .into_iter()

@@ -1,70 +1,42 @@
-//! Handles what coordinators answer, and verifies their signatures (P1).
+//! Handles what coordinators answer.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use frostproof_formats::build_message;
 use frostproof_frost::SignatureVerifier;
 use frostproof_protocol::{
-    Name, RequestId, Signature,
-    wire::{AttemptSummary, GatewayToCoordinator, MAX_ATTEMPT_SUMMARY_COUNT},
+    RequestId,
+    wire::{GatewayToCoordinator, MAX_ATTEMPT_SUMMARY_COUNT, SignedRequest, TrafficClass},
 };
-use frostproof_store::{Request, RequestResult};
+use frostproof_store::{Command, RequestResult};
 
 use super::{
-    CoordinatorIndex, DispatchState, Dispatcher, Timer, groups::compute_transfer_time,
-    terms::get_terms,
+    CoordinatorIndex, DispatchState, Dispatcher, SignatureCheck, SignatureVerdict, Timer,
+    groups::compute_transfer_time, signature_checks::Answer, terms::get_terms,
 };
-use crate::context::Context;
-
-/// What a coordinator returned for one request.
-pub(crate) struct Answer {
-    pub(crate) coordinator_index: CoordinatorIndex,
-    pub(crate) request_id: RequestId,
-    pub(crate) signature: Signature,
-    pub(crate) attempt_count: u32,
-    pub(crate) attempts: Vec<AttemptSummary>,
-    pub(crate) received_at: Duration,
-}
-
-/// There is at most one for each dispatch.
-pub(crate) struct SignatureCheck {
-    answer: Answer,
-    coordinator: Name,
-    request: Arc<Request>,
-    /// `None` if the group key is not a curve point.
-    verifier: Option<Arc<SignatureVerifier>>,
-}
-
-pub(crate) struct SignatureVerdict {
-    check: SignatureCheck,
-    is_valid: bool,
-}
-
-impl SignatureCheck {
-    pub(crate) fn get_size_bytes(&self) -> usize {
-        self.request.statement.get_size_bytes()
-    }
-
-    pub(crate) fn run(self) -> SignatureVerdict {
-        let message = build_message(&self.request.statement);
-        SignatureVerdict {
-            is_valid: (self.verifier.as_ref())
-                .is_some_and(|verifier| verifier.verify(&message, &self.answer.signature.0)),
-            check: self,
-        }
-    }
-}
+use crate::{Output, context::Context};
 
 impl Dispatcher {
-    pub(crate) fn handle_signature(&mut self, context: &Context, answer: Answer) {
-        let index = answer.coordinator_index;
+    pub(crate) fn handle_signatures(
+        &mut self,
+        context: &mut Context,
+        index: CoordinatorIndex,
+        results: impl IntoIterator<Item = SignedRequest>,
+    ) {
         self.coordinators[index].last_answer_at = Some(context.now.monotonic);
-        self.finish_trial(context, index, answer.request_id);
-        self.adopt_request(context, index, answer.request_id);
-        if let Some(pending) = self.requests.get_mut(&answer.request_id)
-            && let Some(coordinator) = context.manifest.get_peer(&self.coordinators[index].key)
-            && pending.take_expected_answer(index)
-        {
+        let peer = context.manifest.get_peer(&self.coordinators[index].key);
+        let Some(coordinator) = peer.map(|peer| peer.name.clone()) else {
+            return;
+        };
+        for result in results {
+            let id = result.request_id;
+            self.finish_shadow_request(context, index, id);
+            self.adopt_request(context, index, id);
+            let Some(pending) = self.requests.get_mut(&id) else {
+                continue;
+            };
+            if !pending.take_expected_answer(index) {
+                continue;
+            }
             let group = &mut self.groups[pending.group_index];
             if group.verifier.is_none()
                 && let Some(entry) = &group.entry
@@ -73,41 +45,70 @@ impl Dispatcher {
                     .ok()
                     .map(Arc::new);
             }
-            self.checks.push_back(SignatureCheck {
-                answer,
-                coordinator: coordinator.name.clone(),
+            // No signature verifies under a key that is not a curve point.
+            let Some(verifier) = group.verifier.clone() else {
+                self.reject_signature(context, id, index);
+                continue;
+            };
+            let answer = Answer {
+                result,
+                coordinator_index: index,
+                coordinator: coordinator.clone(),
+                received_at: context.now.monotonic,
                 request: pending.request.clone(),
-                verifier: group.verifier.clone(),
-            });
+                verifier,
+            };
+            self.checks.push_answer(pending.class, answer);
         }
     }
 
     pub(crate) fn poll_check(&mut self) -> Option<SignatureCheck> {
-        self.checks.pop_front()
+        self.checks.pop_check()
     }
 
-    /// The request may have finished, or been dispatched again, during the verification.
+    /// A request may have finished, or been dispatched again, during the verification.
     pub(crate) fn handle_verdict(&mut self, context: &mut Context, verdict: SignatureVerdict) {
-        let SignatureCheck {
-            mut answer,
-            coordinator,
-            request,
-            ..
-        } = verdict.check;
-        let (id, index) = (answer.request_id, answer.coordinator_index);
-        // Retention frees an id for another statement.
-        let Some(pending) =
-            (self.requests.get(&id)).filter(|pending| Arc::ptr_eq(&pending.request, &request))
-        else {
-            return;
-        };
-        if !verdict.is_valid {
-            context.metrics.invalid_results.inc();
-            tracing::warn!(%coordinator, request = %id, "the returned signature does not verify");
-            return self.fail_dispatch(context, id, index, DispatchState::Closed);
+        let mut commands = Vec::with_capacity(verdict.answers.len());
+        for (answer, is_valid) in verdict.answers.into_iter().zip(verdict.is_valid) {
+            let id = answer.result.request_id;
+            // Retention frees an id for another statement.
+            match self
+                .requests
+                .get(&id)
+                .filter(|pending| Arc::ptr_eq(&pending.request, &answer.request))
+            {
+                Some(_) if is_valid => commands.push(self.accept_signature(context, answer)),
+                Some(_) => self.reject_signature(context, id, answer.coordinator_index),
+                None => {}
+            }
         }
-        let (group_index, key, was_suspended) =
-            (pending.group_index, pending.key, pending.was_suspended);
+        if !commands.is_empty() {
+            (context.outputs).push_back(Output::ProposeResults(verdict.class, commands));
+        }
+    }
+
+    fn reject_signature(&mut self, context: &mut Context, id: RequestId, index: CoordinatorIndex) {
+        context.metrics.invalid_results.inc();
+        let peer = context.manifest.get_peer(&self.coordinators[index].key);
+        let coordinator = peer.map(|peer| tracing::field::display(&peer.name));
+        tracing::warn!(coordinator, request = %id, "the returned signature does not verify");
+        self.fail_dispatch(context, id, index, DispatchState::Closed);
+    }
+
+    /// Returns the command that stores it.
+    fn accept_signature(&mut self, context: &mut Context, mut answer: Answer) -> Command {
+        let (id, index, now) = (
+            answer.result.request_id,
+            answer.coordinator_index,
+            context.now.monotonic,
+        );
+        let pending = &self.requests[&id];
+        let (group_index, class, key, was_suspended) = (
+            pending.group_index,
+            pending.class,
+            pending.key,
+            pending.was_suspended,
+        );
         let terms = get_terms(pending);
         if let Some(timed_from) = pending
             .find_dispatch(index)
@@ -116,38 +117,47 @@ impl Dispatcher {
             let latency = (answer.received_at)
                 .saturating_sub(timed_from + compute_transfer_time(pending.get_size_bytes()));
             let is_sampled = self.groups[group_index].get_share(index).sampled_id == Some(id);
-            let is_slow = is_sampled && self.coordinators.record_latency(index, latency);
-            let is_late = is_slow || self.groups.is_outlier(group_index, latency);
-            self.groups.record_latency(group_index, latency, is_sampled);
-            self.rate_coordinator(context, id, index, is_late);
+            let is_late = is_sampled
+                && (self.coordinators.record_latency(index, latency)
+                    || self.groups.is_outlier(group_index, latency));
+            self.groups.record_latency(pending, latency, is_sampled);
+            if is_sampled {
+                self.rate_coordinator(context, id, index, is_late);
+            }
+            if is_sampled && class == TrafficClass::Single {
+                (self.committing_samples).insert(id, (group_index, index, timed_from));
+            }
         }
-        let duration_ms = (context.now.unix_ms).saturating_sub(request.header.accepted_at_unix_ms);
+        let duration_ms =
+            (context.now.unix_ms).saturating_sub(answer.request.header.accepted_at_unix_ms);
         (context.metrics.signing_duration.0).observe(duration_ms as f64 / 1000.0);
-        answer.attempts.truncate(MAX_ATTEMPT_SUMMARY_COUNT);
-        let result = RequestResult::Signed {
-            signature: answer.signature,
-            coordinator,
-            attempt_count: answer.attempt_count,
-            attempts: answer.attempts,
-        };
-        self.coordinators.record_signature(context.now.monotonic);
-        context.propose_result(key.sequence, id, result);
+        self.coordinators.record_signature(now, class);
+        if class == TrafficClass::Backfill {
+            let signing_time = self.coordinators.get_max_signing_delay();
+            (self.backfill_window.total_window).record_result(now, signing_time);
+        }
         self.remove_request(context, id, Some(index));
 
         let group = &mut self.groups[group_index];
         group.working_coordinator = Some(index);
-        group.last_signed_at = Some(context.now.monotonic);
+        group.last_signed_at = Some(now);
         let released_keys = group.breaker.record_success(key, &terms, was_suspended);
         let waiting_keys = group.tried_terms.list_waiting_keys();
         group.clear_failures();
         if released_keys[0].is_some() {
-            let next_probe_at = context.now.monotonic + group.breaker.get_backoff();
-            self.timers
-                .advance(Timer::Probe(group_index), next_probe_at);
+            (self.timers).advance(Timer::Probe(group_index), now + group.breaker.get_backoff());
         }
         for key in released_keys.into_iter().flatten().chain(waiting_keys) {
             self.resume_request(context, key.id);
         }
+        answer.result.attempts.truncate(MAX_ATTEMPT_SUMMARY_COUNT);
+        let result = RequestResult::Signed {
+            signature: answer.result.signature,
+            coordinator: answer.coordinator,
+            attempt_count: answer.result.attempt_count,
+            attempts: answer.result.attempts,
+        };
+        context.create_finish_command(key.sequence, id, result)
     }
 
     /// The coordinator lacks members. It keeps the request if those of `unavailable_mask`, which are

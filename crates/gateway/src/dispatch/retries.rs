@@ -1,7 +1,9 @@
 //! Decides what follows a dispatch that is late or has failed.
 
-use frostproof_flow::SizeClass;
-use frostproof_protocol::{Priority, RequestId, wire::GatewayToCoordinator};
+use frostproof_protocol::{
+    RequestId,
+    wire::{GatewayToCoordinator, TrafficClass},
+};
 
 use super::{
     CoordinatorIndex, DispatchState, Dispatcher, FULL_TIMEOUT, GroupIndex, Stage, TURN_SIZE, Timer,
@@ -21,12 +23,12 @@ impl Dispatcher {
             let index = record.coordinator_index;
             // A backlog raises the latency only after its dispatch. Another coordinator would
             // repeat the work at the same signers.
-            let lease_ends_at = record.sent_at + self.groups.get_timeout(pending.group_index, 0);
+            let lease_ends_at = record.sent_at + self.groups.get_timeout(pending, 0);
             if now < lease_ends_at && record.get_state() == DispatchState::Active {
                 let pending = self.requests.get_mut(&id).expect("the request is pending");
                 let record = pending.find_dispatch_mut(index);
                 record.expect("the dispatch is recorded").lease_ends_at = lease_ends_at;
-                return (self.timers).set_or_cancel(Timer::Request(id), pending.get_next_timeout());
+                return self.update_timer(id);
             }
             if let Some(confirmation) = &record.confirmation
                 && let Some(group) = &self.groups[pending.group_index].entry
@@ -57,9 +59,7 @@ impl Dispatcher {
             self.retry_request(context, id, coordinator_index);
         } else {
             let pending = &self.requests[&id];
-            let timeout = self
-                .groups
-                .get_timeout(pending.group_index, pending.get_size_bytes());
+            let timeout = self.groups.get_timeout(pending, pending.get_size_bytes());
             let hedge_at = now + timeout.min(FULL_TIMEOUT);
             self.set_stage(
                 context,
@@ -74,18 +74,14 @@ impl Dispatcher {
     }
 
     /// Returns whether a request that may still succeed can stop waiting for its coordinator. Behind
-    /// a backlog, a hedge would displace a first dispatch.
+    /// a backlog, a hedge would displace a first dispatch, and backfill can wait for its lease.
     fn try_hedge(&mut self, id: RequestId) -> bool {
         let pending = &self.requests[&id];
-        let has_backlog =
-            self.is_saturated || self.queue.count_items(&pending.get_lane()) >= TURN_SIZE;
-        let in_flight_count = self
-            .coordinators
-            .iter_responsive()
-            .map(|(_, state)| state.window.used.request_count)
-            .sum();
+        let in_flight_count = self.coordinators.count_active(TrafficClass::Single)
+            + self.coordinators.count_active(TrafficClass::Release);
         pending.was_suspended
-            || !has_backlog
+            || pending.class != TrafficClass::Backfill
+                && !self.queues.has_backlog(pending)
                 && self
                     .hedges
                     .try_add(pending.group_index, id, in_flight_count)
@@ -196,10 +192,9 @@ impl Dispatcher {
         if !breaker.has_suspended_items() {
             return;
         }
-        let has_queued_probe = [Priority::Normal, Priority::Backfill]
-            .into_iter()
-            .flat_map(|priority| SizeClass::ALL.map(|class| (group_index, priority, class)))
-            .filter_map(|lane| self.queue.iter_items(&lane).next().copied())
+        let has_queued_probe = self
+            .queues
+            .iter_heads(group_index)
             .any(|key| self.requests[&key.id].stage == Stage::Queued { is_probe: true });
         let key = (!has_queued_probe).then(|| breaker.take_probe()).flatten();
         let next_probe_at = context.now.monotonic + breaker.get_backoff();
@@ -223,6 +218,7 @@ impl Dispatcher {
             && self.coordinators.record_result(index, is_late)
         {
             context.metrics.coordinator_demotions.inc();
+            self.queues.record_new_credit();
         }
     }
 }

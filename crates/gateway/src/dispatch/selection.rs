@@ -1,9 +1,10 @@
 //! Selects the coordinator for one dispatch.
 
 use frostproof_flow::SizeClass;
+use frostproof_protocol::wire::TrafficClass;
 
 use super::{
-    TURN_SIZE,
+    MIN_MARGIN, TURN_SIZE,
     coordinators::{CoordinatorIndex, Coordinators},
     groups::GroupState,
     request::PendingRequest,
@@ -17,8 +18,7 @@ pub(super) enum Selection {
     Exhausted,
 }
 
-/// `batch_index` took the previous request. Requests that are ready together go to one coordinator,
-/// which then wakes each signer once for all of them (`journal/batching.md`).
+/// `batch_index` took the previous request of this pass, and is preferred among equals.
 pub(super) fn select_coordinator(
     coordinators: &Coordinators,
     group: &GroupState,
@@ -26,21 +26,18 @@ pub(super) fn select_coordinator(
     batch_index: Option<CoordinatorIndex>,
 ) -> Selection {
     let is_retry = !pending.dispatches.is_empty();
-    let (size_bytes, priority) = (pending.get_size_bytes(), pending.request.header.priority);
+    let (size_bytes, class) = (pending.get_size_bytes(), pending.class);
     // A full uplink makes results and heartbeats late, so copies would fill the other uplinks too.
     let is_large_copy = pending.get_size_class() == SizeClass::Large && pending.holds_credit();
-    let has_room = |index: &CoordinatorIndex| {
+    let has_capacity = |index: &CoordinatorIndex| {
         let window = &coordinators[*index].window;
-        window.has_room(
-            group.get_share(*index).get_limiting_load(priority),
-            size_bytes,
-            priority,
-        ) && (!pending.is_probe_of_stall(group) || window.has_room_for_probe(size_bytes))
+        window.has_capacity(group, *index, pending)
+            && (!pending.is_probe_of_stall(group) || window.has_capacity_for_probe(size_bytes))
             && !(is_large_copy && window.has_byte_backlog())
     };
     // A retry that waits blocks its group, so it does not wait for a demoted coordinator.
     let eligible = (coordinators.iter_responsive())
-        .filter(|(index, state)| !is_retry || state.is_preferred() || has_room(index))
+        .filter(|(index, state)| !is_retry || state.is_preferred() || has_capacity(index))
         .map(|(index, _)| index)
         .filter(|index| pending.can_be_sent_to(*index));
     if eligible.clone().next().is_none() {
@@ -52,7 +49,7 @@ pub(super) fn select_coordinator(
         } else {
             TURN_SIZE
         };
-        coordinators[*index].window.get_free_count() >= min_free_count
+        coordinators[*index].window.get_free_count(class) >= min_free_count
     });
 
     let selected = if pending.was_suspended {
@@ -64,7 +61,7 @@ pub(super) fn select_coordinator(
             .dispatches
             .last()
             .map(|record| record.coordinator_index);
-        available.filter(has_room).min_by_key(|index| {
+        available.filter(has_capacity).min_by_key(|index| {
             let is_working =
                 group.working_coordinator == Some(*index) && latest_index != Some(*index);
             (
@@ -75,16 +72,23 @@ pub(super) fn select_coordinator(
         })
     } else {
         let get_tier = |index: CoordinatorIndex| {
-            let is_preferred = coordinators[index].is_preferred();
-            (is_retry && group.get_share(index).is_failing, !is_preferred)
+            let state = &coordinators[index];
+            // Backfill spreads over all regions, and its failures soon reach every coordinator.
+            let is_backfill = class == TrafficClass::Backfill;
+            let distance = (!is_backfill && !state.is_nearest).then(|| {
+                let delay = state.distance.get_signing_delay().unwrap_or_default();
+                delay.as_micros() / MIN_MARGIN.as_micros()
+            });
+            let is_failing = (is_retry || is_backfill) && group.get_share(index).is_failing;
+            (is_failing, !state.is_preferred(), distance)
         };
         let best_tier = available.clone().map(get_tier).min();
-        (available.filter(|index| Some(get_tier(*index)) == best_tier && has_room(index)))
+        (available.filter(|index| Some(get_tier(*index)) == best_tier && has_capacity(index)))
             .min_by_key(|index| {
                 let state = &coordinators[*index];
                 (
                     batch_index != Some(*index),
-                    state.window.used.request_count,
+                    state.window.active[class].request_count,
                     state.last_dispatch_count,
                 )
             })

@@ -6,7 +6,7 @@ use frostproof_distribution::Publisher;
 use frostproof_node::{Actions, EncodedMessage, LinkTable, PeerEvent, get_unix_ms};
 use frostproof_protocol::{
     Manifest, PublicKey, SigningKey,
-    wire::{GatewayToSigner, decode_message, encode_message},
+    wire::{GatewayToSigner, TrafficClass, decode_message, encode_message},
 };
 use frostproof_replication::{HandoverPriority, Replica, Status};
 use frostproof_store::{
@@ -25,7 +25,7 @@ use super::{
     clock_queries::ClockResponder,
     documents::DocumentSender,
     link_events::LinkEvents,
-    term::{Term, receive_verdicts},
+    term::{Term, receive_verdict},
     view_publisher::ViewPublisher,
     witness_links::WitnessLinks,
 };
@@ -156,10 +156,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                     (events.drain(..).filter_map(|event| publisher.filter_event(event)))
                         .for_each(|event| self.handle_link_event(event));
                 }
-                verdicts = receive_verdicts(&mut self.term) => {
-                    let now = self.inputs.get_now();
-                    verdicts.into_iter().for_each(|verdict| self.gateway.handle_verdict(now, verdict));
-                }
+                Some(verdict) = receive_verdict(&mut self.term) => self.gateway.handle_verdict(self.inputs.get_now(), verdict),
                 // A standby takes them when it wakes for another reason.
                 event = self.store_events.recv(), if self.term.is_some() => self.handle_store_event(event),
                 () = &mut timer, if deadline.is_some() => {}
@@ -254,6 +251,10 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
     fn compare_reachability(&mut self) {
         let (now, replica) = (self.inputs.get_now(), &self.inputs.replica);
         let manifest = self.inputs.manifest.borrow().clone();
+        replica.set_signing_delay(self.gateway.get_signing_delay());
+        for (key, ping) in self.gateway.take_coordinator_pings(now) {
+            self.links.send_message(&key, &EncodedMessage::new(ping));
+        }
         if self.term.is_none() {
             self.view_publisher.receive_view(now);
             for key in self.gateway.select_ping_targets(now, |signer| {
@@ -436,7 +437,8 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                         self.inputs.documents.queue_document(link, document);
                     }
                 }
-                Output::Propose(command) => term.queue_command(&command),
+                Output::Propose(command) => term.queue_commands(TrafficClass::Single, &[*command]),
+                Output::ProposeResults(class, commands) => term.queue_commands(class, &commands),
                 Output::Disconnect(peer) => self.links.close_link(&peer),
             }
         }

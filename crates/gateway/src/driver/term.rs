@@ -4,26 +4,29 @@ use std::{future::pending, mem, time::Duration};
 
 use bytes::Bytes;
 use frostproof_flow::{Cost, ROUND_COST};
-use frostproof_replication::{LARGE_COMMAND_BYTES, MAX_COMMAND_BYTES, Replica};
+use frostproof_protocol::wire::TrafficClass;
+use frostproof_replication::{LARGE_COMMAND_BYTES, MAX_COMMAND_BYTES, ProposalClass, Replica};
 use frostproof_store::Command;
 use tokio::task::JoinSet;
 
 use crate::{Gateway, Now, Verdict, Verification, handover::TransferGracePeriod};
 
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Checks of up to this cost run on the driver's own thread, which saves two wake-ups. More arrive
-/// together when the driver is busy, and they go to other threads in jobs of this cost.
-const VERIFICATION_JOB_COST: Cost = 8 * ROUND_COST;
+/// Checks of up to this cost in all run on the driver's own thread, which saves two wake-ups.
+const MAX_INLINE_COST: Cost = 8 * ROUND_COST;
+/// No live command is committed behind a larger proposal of backfill results.
+const MAX_BACKFILL_PROPOSAL_BYTES: usize = 64 << 10;
 
 pub(super) struct Term {
     pub(super) number: u64,
     pub(super) requested_successor: Option<usize>,
     pub(super) transfer_grace_period: TransferGracePeriod,
     replica: Replica,
-    queued_commands: Vec<Bytes>,
+    live_commands: Vec<Bytes>,
+    backfill_commands: Vec<Bytes>,
     /// Dropped with the term; the next leader proposes whatever is still needed.
     proposals: JoinSet<()>,
-    verifications: JoinSet<Vec<Verdict>>,
+    verifications: JoinSet<Verdict>,
 }
 
 impl Term {
@@ -33,79 +36,91 @@ impl Term {
             requested_successor: None,
             transfer_grace_period: TransferGracePeriod::new(now.monotonic),
             replica,
-            queued_commands: Vec::new(),
+            live_commands: Vec::new(),
+            backfill_commands: Vec::new(),
             proposals: JoinSet::new(),
             verifications: JoinSet::new(),
         }
     }
 
     pub(super) fn run_verifications(&mut self, gateway: &mut Gateway, now: Now) {
-        let (mut job, mut job_cost) = (Vec::new(), 0);
-        let mut is_busy = false;
+        let (mut inline_jobs, mut free_cost) = (Vec::new(), MAX_INLINE_COST);
         while let Some(verification) = gateway.poll_verification() {
-            let cost = verification.get_cost();
-            if cost > VERIFICATION_JOB_COST {
-                self.spawn_job(vec![verification]);
-                continue;
+            match free_cost.checked_sub(verification.get_cost()) {
+                Some(cost) => {
+                    inline_jobs.push(verification);
+                    free_cost = cost;
+                }
+                None => drop(self.verifications.spawn_blocking(|| verification.run())),
             }
-            if job_cost + cost > VERIFICATION_JOB_COST {
-                self.spawn_job(mem::take(&mut job));
-                (job_cost, is_busy) = (0, true);
-            }
-            job.push(verification);
-            job_cost += cost;
-        }
-        if is_busy {
-            self.spawn_job(mem::take(&mut job));
         }
         let finished_jobs = std::iter::from_fn(|| self.verifications.try_join_next()?.ok());
-        for verdict in finished_jobs
-            .flatten()
-            .chain(job.into_iter().map(Verification::run))
+        for verdict in inline_jobs
+            .into_iter()
+            .map(Verification::run)
+            .chain(finished_jobs)
         {
             gateway.handle_verdict(now, verdict);
         }
     }
 
-    fn spawn_job(&mut self, job: Vec<Verification>) {
-        (self.verifications).spawn_blocking(|| job.into_iter().map(Verification::run).collect());
-    }
-
-    pub(super) fn queue_command(&mut self, command: &Command) {
-        self.queued_commands.push(command.encode());
+    pub(super) fn queue_commands(&mut self, class: TrafficClass, commands: &[Command]) {
+        let queue = match class {
+            TrafficClass::Backfill => &mut self.backfill_commands,
+            TrafficClass::Single | TrafficClass::Release => &mut self.live_commands,
+        };
+        queue.extend(commands.iter().map(Command::encode));
     }
 
     /// Retries each proposal until it is committed or the term ends.
     pub(super) fn propose_queued_commands(&mut self) {
-        for commands in group_commands(mem::take(&mut self.queued_commands)) {
-            while self.proposals.try_join_next().is_some() {}
-            let replica = self.replica.clone();
-            (self.proposals).spawn(async move { commit_commands(&replica, commands).await });
+        for (class, queue, max_bytes) in [
+            (
+                ProposalClass::Live,
+                &mut self.live_commands,
+                MAX_COMMAND_BYTES,
+            ),
+            (
+                ProposalClass::Backfill,
+                &mut self.backfill_commands,
+                MAX_BACKFILL_PROPOSAL_BYTES,
+            ),
+        ] {
+            for commands in group_commands(mem::take(queue), max_bytes) {
+                while self.proposals.try_join_next().is_some() {}
+                let replica = self.replica.clone();
+                (self.proposals)
+                    .spawn(async move { commit_commands(&replica, class, commands).await });
+            }
         }
     }
 }
 
-async fn commit_commands(replica: &Replica, commands: Vec<Bytes>) {
-    while replica.propose_all(commands.clone()).await.is_err() {
+async fn commit_commands(replica: &Replica, class: ProposalClass, commands: Vec<Bytes>) {
+    while replica
+        .propose_in_class(class, commands.clone())
+        .await
+        .is_err()
+    {
         tokio::time::sleep(PROPOSAL_RETRY_DELAY).await;
     }
 }
 
-/// Returns proposals of up to `MAX_COMMAND_BYTES`. A large case or bundle waits for all earlier
+/// Returns proposals of up to `max_bytes`. A large case or bundle waits for all earlier
 /// large commands, so it shares its proposal with no other group's result (P9).
-fn group_commands(commands: Vec<Bytes>) -> Vec<Vec<Bytes>> {
+fn group_commands(commands: Vec<Bytes>, max_bytes: usize) -> Vec<Vec<Bytes>> {
     let mut proposals: Vec<Vec<Bytes>> = Vec::new();
     let mut free_bytes = 0;
     for command in commands {
         let charged_bytes = match command.len() > LARGE_COMMAND_BYTES {
-            true => MAX_COMMAND_BYTES,
+            true => max_bytes,
             false => command.len(),
         };
         match proposals.last_mut() {
             Some(proposal) if charged_bytes <= free_bytes => proposal.push(command),
             _ => {
                 proposals.push(vec![command]);
-                free_bytes = MAX_COMMAND_BYTES;
+                free_bytes = max_bytes;
             }
         }
         free_bytes -= charged_bytes;
@@ -114,12 +129,12 @@ fn group_commands(commands: Vec<Bytes>) -> Vec<Vec<Bytes>> {
 }
 
 /// Waits for a job of the term to finish. Cancel-safe.
-pub(super) async fn receive_verdicts(term: &mut Option<Term>) -> Vec<Verdict> {
+pub(super) async fn receive_verdict(term: &mut Option<Term>) -> Option<Verdict> {
     if let Some(term) = term
         && let Some(result) = term.verifications.join_next().await
     {
         // A job is cancelled only when the runtime shuts down.
-        return result.unwrap_or_default();
+        return result.ok();
     }
     pending().await
 }
@@ -130,7 +145,11 @@ mod tests {
 
     fn count_grouped_commands(sizes_bytes: &[usize]) -> Vec<usize> {
         let commands = sizes_bytes.iter().map(|size| vec![0; *size].into());
-        Vec::from_iter(group_commands(commands.collect()).iter().map(Vec::len))
+        Vec::from_iter(
+            group_commands(commands.collect(), MAX_COMMAND_BYTES)
+                .iter()
+                .map(Vec::len),
+        )
     }
 
     #[test]

@@ -229,12 +229,20 @@ fn requests_of_one_commit_share_coordinators_in_batches() {
         let dispatch = harness.dispatches.pop_front().unwrap();
         harness.return_signature(&dispatch);
     }
-    for index in 0..100 {
+    harness.batch_sizes.clear();
+    for index in 0..416 {
         harness.commit_request("group-1", &index.to_string(), NO_DEADLINE);
     }
     harness.process_outputs();
-    let batches = (harness.dispatches.make_contiguous()).chunk_by(|left, right| left.0 == right.0);
-    assert_eq!(batches.map(<[_]>::len).collect::<Vec<_>>(), [64, 36]);
+    let [first, second] = harness.coordinators;
+    assert_eq!(
+        harness.batch_sizes,
+        [
+            (first, TrafficClass::Single, 16),
+            (second, TrafficClass::Release, 200),
+            (first, TrafficClass::Release, 200)
+        ]
+    );
 }
 
 #[test]

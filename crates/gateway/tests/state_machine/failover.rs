@@ -263,21 +263,19 @@ fn measure_silence_timeout_ms(harness: &mut Harness) -> u64 {
 }
 
 #[test]
-fn only_recent_stalls_of_most_coordinators_lengthen_the_silence_timeout() {
-    for (stalled_count, age_ms, expected_range) in
-        [(2, 1, 120..161), (1, 1, 60..61), (2, 2000, 60..61)]
+fn only_its_own_recent_stalls_lengthen_the_silence_timeout_of_a_coordinator() {
+    for (stalled_index, age_ms, expected_range) in
+        [(0, 1, 119..122), (1, 1, 60..61), (0, 16_000, 60..61)]
     {
         let mut harness = Harness::new();
-        for index in 0..stalled_count {
-            harness.paused_coordinator = Some(harness.coordinators[index]);
-            harness.advance_clock(80);
-        }
+        harness.paused_coordinator = Some(harness.coordinators[stalled_index]);
+        harness.advance_clock(80);
         harness.paused_coordinator = None;
         harness.advance_clock(age_ms);
         let timeout_ms = measure_silence_timeout_ms(&mut harness);
         assert!(
             expected_range.contains(&timeout_ms),
-            "{timeout_ms} ms, {age_ms} ms after {stalled_count} stalls"
+            "{timeout_ms} ms, {age_ms} ms after a stall of coordinator {stalled_index}"
         );
     }
 }

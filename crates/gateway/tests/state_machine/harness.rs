@@ -25,6 +25,8 @@ pub struct Harness {
     pub coordinators: [PublicKey; 2],
     pub paused_coordinator: Option<PublicKey>,
     pub dispatches: VecDeque<(PublicKey, Dispatch)>,
+    /// One entry for each message that carried `dispatches`.
+    pub batch_sizes: Vec<(PublicKey, TrafficClass, usize)>,
     pub outputs: Vec<Output>,
     pub is_answering_queries: bool,
     /// The members' answers to `QueryDecline`, by operator key.
@@ -43,6 +45,8 @@ pub struct Harness {
     pub requester_key: PublicKey,
     pub is_dsse: bool,
     pub accepted_at_unix_ms: u64,
+    /// Alternates between 0 and 1, so that a group's consecutive calls differ in their time of acceptance.
+    call_offsets_ms: HashMap<String, u64>,
     store: Store<MemoryBackend>,
     events: mpsc::UnboundedReceiver<StoreEvent>,
     log_index: u64,
@@ -88,6 +92,7 @@ impl Harness {
             coordinators: ["coordinator-0", "coordinator-1"].map(get_node_key),
             paused_coordinator: None,
             dispatches: VecDeque::new(),
+            batch_sizes: Vec::new(),
             outputs: Vec::new(),
             is_answering_queries: true,
             current_declines: HashMap::new(),
@@ -101,6 +106,7 @@ impl Harness {
             requester_key: PublicKey([0; 32]),
             is_dsse: false,
             accepted_at_unix_ms: 0,
+            call_offsets_ms: HashMap::new(),
             log_index: 0,
             fixture,
             manifest,
@@ -126,6 +132,20 @@ impl Harness {
         });
         self.manifest = Arc::new(Manifest::new(document).unwrap());
         self.gateway.handle_manifest(self.manifest.clone());
+    }
+
+    /// Adds copies of `group-1` with their own keys, and returns their names.
+    pub fn add_groups(&mut self, count: usize) -> Vec<String> {
+        let mut document = self.manifest.get_document().clone();
+        let names = Vec::from_iter((0..count).map(|index| format!("added-{index}")));
+        for name in &names {
+            let mut group = document.groups[1].clone();
+            (group.id, group.group_key) = (name.parse().unwrap(), get_node_key(name));
+            document.groups.push(group);
+        }
+        self.manifest = Arc::new(Manifest::new(document).unwrap());
+        self.gateway.handle_manifest(self.manifest.clone());
+        names
     }
 
     /// Commits `document`, which the gateway does not load yet.
@@ -175,11 +195,14 @@ impl Harness {
 
     pub fn submit_request(&mut self, group: &str, label: &str, deadline_unix_ms: u64) -> RequestId {
         let id = self.commit_request(group, label, deadline_unix_ms);
+        *self.call_offsets_ms.entry(group.to_owned()).or_default() ^= 1;
         self.process_outputs();
         id
     }
 
+    /// Consecutive requests belong to one call.
     pub fn commit_request(&mut self, group: &str, label: &str, deadline_unix_ms: u64) -> RequestId {
+        let offset_ms = self.call_offsets_ms.get(group).copied().unwrap_or(0);
         let group: Name = group.parse().unwrap();
         let payload = [label.as_bytes(), &vec![0; self.padding_bytes]]
             .concat()
@@ -203,8 +226,8 @@ impl Harness {
                 requester_key: self.requester_key,
                 signature: Signature([0; 64]),
             },
-            accepted_at_unix_ms: self.accepted_at_unix_ms,
-            deadline_unix_ms,
+            accepted_at_unix_ms: self.accepted_at_unix_ms + offset_ms,
+            deadline_unix_ms: deadline_unix_ms.saturating_add(offset_ms),
         };
         let origin = self
             .manifest
@@ -342,8 +365,19 @@ impl Harness {
             match self.gateway.poll_output() {
                 Some(Output::Propose(command)) => (self.uncommitted_commands)
                     .push_back((self.elapsed + self.commit_delay, *command)),
-                Some(Output::SendToCoordinator(key, GatewayToCoordinator::Dispatch(dispatch))) => {
-                    self.dispatches.push_back((key, *dispatch))
+                Some(Output::ProposeResults(_, commands)) => {
+                    let committed_at = self.elapsed + self.commit_delay;
+                    (self.uncommitted_commands)
+                        .extend(commands.into_iter().map(|command| (committed_at, command)))
+                }
+                Some(Output::SendToCoordinator(
+                    key,
+                    GatewayToCoordinator::DispatchBatch(batch),
+                )) => {
+                    self.batch_sizes
+                        .push((key, batch.class, batch.requests.len()));
+                    (self.dispatches)
+                        .extend(batch.into_dispatches().map(|dispatch| (key, dispatch)))
                 }
                 Some(Output::SendToSigner(
                     key,

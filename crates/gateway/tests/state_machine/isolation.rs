@@ -1,6 +1,6 @@
 //! A group's failures and bytes cost only that group (P9).
 
-use std::{collections::HashMap, sync::Arc};
+use std::collections::HashMap;
 
 use frostproof_gateway::Output;
 use frostproof_protocol::{wire::*, *};
@@ -8,7 +8,7 @@ use frostproof_store::{RefusalCode, RequestResult};
 
 use crate::{
     coordinator_model::{CoordinatorModel, ROUND_TRIP_MS, Reply, SIGN},
-    harness::{Harness, NO_DEADLINE, get_node_key},
+    harness::{Harness, NO_DEADLINE},
 };
 
 fn submit_backlog(
@@ -321,43 +321,13 @@ fn late_requests_of_one_group_get_few_hedges_and_leave_some_to_another_group() {
     );
 }
 
-#[test]
-fn backfill_gets_one_dispatch_for_sixteen_of_another_group() {
-    let mut harness = Harness::new();
-    for (group, priority) in [
-        ("group-1", Priority::Backfill),
-        ("group-2", Priority::Normal),
-    ] {
-        harness.priority = priority;
-        for index in 0..200 {
-            harness.commit_request(group, &index.to_string(), NO_DEADLINE);
-        }
-    }
-    harness.process_outputs();
-    let backfill_count = (harness.dispatches.iter().take(170))
-        .filter(|(_, dispatch)| dispatch.priority == Priority::Backfill)
-        .count();
-    assert!(
-        (9..=11).contains(&backfill_count),
-        "{backfill_count} of 170"
-    );
-}
-
 fn submit_to_many_groups(
     group_count: usize,
     request_count: usize,
     padding_bytes: usize,
 ) -> Harness {
     let mut harness = Harness::new();
-    let mut document = harness.manifest.get_document().clone();
-    let names = Vec::from_iter((0..group_count).map(|index| format!("stalled-{index}")));
-    for name in &names {
-        let mut group = document.groups[1].clone();
-        (group.id, group.group_key) = (name.parse().unwrap(), get_node_key(name));
-        document.groups.push(group);
-    }
-    harness.manifest = Arc::new(Manifest::new(document).unwrap());
-    harness.gateway.handle_manifest(harness.manifest.clone());
+    let names = harness.add_groups(group_count);
     harness.padding_bytes = padding_bytes;
     for name in &names {
         submit_backlog(&mut harness, name, request_count, NO_DEADLINE);

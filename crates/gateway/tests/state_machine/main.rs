@@ -1,5 +1,6 @@
 //! Drives the leader's state machine over an in-memory store, with scripted peers and a virtual clock.
 
+mod backfill;
 mod blame;
 mod bystanders;
 mod case_admission;
@@ -9,6 +10,7 @@ mod cluster_view;
 mod coordinator_model;
 mod declines;
 mod dispatch;
+mod distances;
 mod failover;
 mod former_gateways;
 mod handover;

@@ -150,6 +150,15 @@ impl Simulation {
         let Some(leader) = self.log.leader.filter(|_| self.is_log_available()) else {
             return;
         };
+        for index in self.list_running_majority() {
+            let (_, now) = self.nodes[index].read_clocks(self.now);
+            let mut pings = Vec::new();
+            (self.nodes[index].process)
+                .update_replica(|replica| pings = replica.gateway.take_coordinator_pings(now));
+            for (key, ping) in pings {
+                self.send_frame(index, &key, encode_message(&ping));
+            }
+        }
         let (mut reports, mut successor) = (Vec::new(), None);
         let mut reachable_keys = Vec::from_iter(self.nodes[leader].links.keys().copied());
         (self.nodes[leader].process).update_replica(|replica| {

@@ -485,6 +485,11 @@ impl Simulation {
     fn perform_gateway_output(&mut self, index: NodeIndex, term: u64, output: gateway::Output) {
         match output {
             gateway::Output::Propose(command) => self.propose_command(index, Some(term), *command),
+            gateway::Output::ProposeResults(_, commands) => {
+                for command in commands {
+                    self.propose_command(index, Some(term), command);
+                }
+            }
             gateway::Output::SendToCoordinator(peer, message) => {
                 self.send_frame(index, &peer, encode_message(&message));
             }

@@ -4,7 +4,7 @@ use borsh::BorshSerialize;
 
 use super::{
     CoordinatorToGateway, CoordinatorToSigner, GatewayToCoordinator, GatewayToSigner,
-    SignerToCoordinator, SignerToGateway,
+    SignerToCoordinator, SignerToGateway, TrafficClass,
 };
 use crate::{Evidence, Hash};
 
@@ -64,7 +64,10 @@ impl WireMessage for GatewayToCoordinator {
     fn get_payload_owner(&self) -> Option<Hash> {
         match self {
             Self::Dispatch(dispatch) => Some(dispatch.descriptor_hash),
-            Self::DispatchBatch(batch) => Some(batch.descriptor_hash),
+            // Small live requests wait behind no large frame, however many of them travel together.
+            Self::DispatchBatch(batch) => (batch.class == TrafficClass::Backfill
+                || batch.requests.len() == 1)
+                .then_some(batch.descriptor_hash),
             _ => None,
         }
     }

@@ -1,9 +1,13 @@
 //! The credit that one coordinator has granted, and each group's share of it.
 
 use frostproof_flow::{SizeClass, subtract_reserve};
-use frostproof_protocol::{MAX_PAYLOAD_BYTES, Priority, wire::Credit};
+use frostproof_protocol::{
+    MAX_PAYLOAD_BYTES,
+    wire::{Credit, TrafficClass},
+};
 
-use crate::dispatch::TURN_SIZE;
+use super::CoordinatorIndex;
+use crate::dispatch::{TURN_SIZE, groups::GroupState, queues::ByClass, request::PendingRequest};
 
 /// Bounds the send queue of the link too.
 pub(crate) const MAX_CREDIT_BYTES: usize = 64 << 20;
@@ -15,8 +19,8 @@ const INITIAL_CREDIT: Load = Load {
 /// A group may hold half as many requests as remain free, so that no number of groups takes them all. It
 /// gets only this fraction of the free bytes, which delay the other groups on each link that they cross.
 const BYTE_SHARE_DIVISOR: usize = 32;
-/// Backfill leaves most of its group's share to the other requests.
-pub(in crate::dispatch) const BACKFILL_SHARE_DIVISOR: usize = 4;
+/// Backfill gets at most this fraction of the granted requests, and of the bytes.
+const BACKFILL_CREDIT_DIVISOR: usize = 2;
 
 pub(in crate::dispatch) fn is_medium(size_bytes: usize) -> bool {
     SizeClass::from_size_bytes(size_bytes) == SizeClass::Large && size_bytes < 1 << 20
@@ -47,15 +51,15 @@ impl Load {
 
 pub(in crate::dispatch) struct CreditWindow {
     granted: Load,
-    /// This coordinator's part of the total window.
-    pub max_request_count: usize,
-    /// The active dispatches.
-    pub used: Load,
+    /// This coordinator's part of the total window of live requests.
+    pub max_live_count: usize,
+    pub max_backfill_count: usize,
+    pub active: ByClass<Load>,
     /// The dispatches that have failed, and that the coordinator keeps for members that may be slow.
     pub parked: Load,
-    /// The part of `used` that probes stalled groups.
+    /// The part of `active` that probes stalled groups.
     pub probing: Load,
-    /// The part of `used` for which `is_medium` holds.
+    /// The part of `active` for which `is_medium` holds.
     pub medium: Load,
 }
 
@@ -63,8 +67,9 @@ impl Default for CreditWindow {
     fn default() -> Self {
         Self {
             granted: INITIAL_CREDIT,
-            max_request_count: usize::MAX,
-            used: Load::default(),
+            max_live_count: usize::MAX,
+            max_backfill_count: usize::MAX,
+            active: ByClass::default(),
             parked: Load::default(),
             probing: Load::default(),
             medium: Load::default(),
@@ -81,22 +86,45 @@ impl CreditWindow {
         };
     }
 
-    /// Returns the limit of `used`. One request of the credit is left for a trial.
-    fn get_max_active_count(&self) -> usize {
-        (self
-            .granted
-            .request_count
-            .saturating_sub(self.parked.request_count + 1))
-        .min(self.max_request_count)
+    pub fn count_active(&self) -> usize {
+        self.active.0.iter().map(|load| load.request_count).sum()
     }
 
-    pub fn get_free_count(&self) -> usize {
-        self.get_max_active_count()
-            .saturating_sub(self.used.request_count)
+    /// Returns the limit of `active`. One request of the credit is left for a shadow request.
+    fn get_usable_count(&self) -> usize {
+        (self.granted.request_count).saturating_sub(self.parked.request_count + 1)
+    }
+
+    fn get_max_count(&self, class: TrafficClass) -> usize {
+        let usable_count = self.get_usable_count();
+        match class {
+            TrafficClass::Single => usable_count.min(self.max_live_count),
+            TrafficClass::Release => subtract_reserve(usable_count.min(self.max_live_count)),
+            TrafficClass::Backfill => (usable_count.div_ceil(BACKFILL_CREDIT_DIVISOR))
+                .max(TURN_SIZE)
+                .min(self.max_backfill_count),
+        }
+    }
+
+    pub fn get_free_count(&self, class: TrafficClass) -> usize {
+        let [single_count, release_count, _] = self.active.0.map(|load| load.request_count);
+        let max_bytes = self.granted.size_bytes / BACKFILL_CREDIT_DIVISOR;
+        let shared_count = match class {
+            TrafficClass::Backfill if self.active[class].size_bytes >= max_bytes => 0,
+            TrafficClass::Backfill => usize::MAX,
+            _ => self
+                .max_live_count
+                .saturating_sub(single_count + release_count),
+        };
+        (self
+            .get_max_count(class)
+            .saturating_sub(self.active[class].request_count))
+        .min(self.get_usable_count().saturating_sub(self.count_active()))
+        .min(shared_count)
     }
 
     pub fn get_held_bytes(&self) -> usize {
-        self.used.size_bytes + self.parked.size_bytes
+        (self.active.0.iter()).fold(self.parked.size_bytes, |sum, load| sum + load.size_bytes)
     }
 
     /// Parked dispatches get a quarter of the credit, so that no number of stalled groups takes it all.
@@ -110,8 +138,12 @@ impl CreditWindow {
     }
 
     /// For the same reason, probes get half of the active requests, and large ones an eighth of the bytes.
-    pub fn has_room_for_probe(&self, size_bytes: usize) -> bool {
-        self.probing.request_count < self.get_max_active_count().saturating_sub(TURN_SIZE) / 2
+    pub fn has_capacity_for_probe(&self, size_bytes: usize) -> bool {
+        self.probing.request_count
+            < self
+                .get_max_count(TrafficClass::Single)
+                .saturating_sub(TURN_SIZE)
+                / 2
             && (SizeClass::from_size_bytes(size_bytes) == SizeClass::Small
                 || self.probing.size_bytes < self.granted.size_bytes / 8)
     }
@@ -121,20 +153,33 @@ impl CreditWindow {
         self.get_held_bytes() >= MAX_PAYLOAD_BYTES
     }
 
-    /// Returns whether a group that holds `share` here may add a request.
-    pub fn has_room(&self, share: Load, size_bytes: usize, priority: Priority) -> bool {
+    /// Returns whether the share of `group` at this coordinator, whose index is `index`, allows for `pending`.
+    pub fn has_capacity(
+        &self,
+        group: &GroupState,
+        index: CoordinatorIndex,
+        pending: &PendingRequest,
+    ) -> bool {
+        let share = group.get_share(index).loads[pending.class];
+        let max_count = match pending.class {
+            TrafficClass::Backfill => usize::MAX,
+            // The reserve of single requests remains in any case.
+            TrafficClass::Release if group.is_signing() => self.get_free_count(pending.class),
+            _ => self.get_free_count(pending.class) / 2,
+        };
+        share.request_count < max_count.max(TURN_SIZE)
+            && self.has_free_bytes(share.size_bytes, pending.get_size_bytes())
+    }
+
+    /// `share_bytes` is what the request's group holds in large requests.
+    pub fn has_free_bytes(&self, share_bytes: usize, size_bytes: usize) -> bool {
         let free_bytes = self
             .granted
             .size_bytes
             .saturating_sub(self.get_held_bytes());
-        let divisor = match priority {
-            Priority::Normal => 1,
-            Priority::Backfill => BACKFILL_SHARE_DIVISOR,
-        };
-        let max_count = self.get_free_count() / 2 / divisor;
         let usable_bytes = match SizeClass::from_size_bytes(size_bytes) {
             SizeClass::Small => free_bytes,
-            SizeClass::Large if share.size_bytes >= free_bytes / BYTE_SHARE_DIVISOR / divisor => 0,
+            SizeClass::Large if share_bytes >= free_bytes / BYTE_SHARE_DIVISOR => 0,
             SizeClass::Large => {
                 subtract_reserve(self.granted.size_bytes).saturating_sub(self.get_held_bytes())
             }
@@ -150,6 +195,6 @@ impl CreditWindow {
             }
             SizeClass::Large => MAX_PAYLOAD_BYTES,
         };
-        share.request_count < max_count.max(TURN_SIZE) && needed_bytes <= usable_bytes / 2
+        needed_bytes <= usable_bytes / 2
     }
 }

@@ -1,31 +1,36 @@
-//! What the gateway knows of each coordinator: its liveness, its credit and its rating.
+//! What the gateway knows of each coordinator: its liveness, its distance, its credit and its rating.
 
 mod credit;
+mod distance;
 mod liveness;
 mod rating;
 mod total_window;
 
 use std::{
-    collections::BTreeSet,
     ops::{Index, IndexMut},
     time::Duration,
 };
 
-use frostproof_flow::{LatencyEstimator, compute_outlier_threshold};
-use frostproof_protocol::{PublicKey, RequestId};
+use foldhash::HashSet;
+use frostproof_flow::{LatencyEstimator, subtract_reserve};
+use frostproof_protocol::{PublicKey, RequestId, wire::TrafficClass};
 
 pub(crate) use self::credit::MAX_CREDIT_BYTES;
 use self::{
     credit::CreditWindow,
+    distance::Distance,
     liveness::{Liveness, SilenceClock},
-    rating::Rating,
-    total_window::TotalWindow,
+    rating::{Rating, SOLE_COORDINATOR_LATE_RATE},
 };
 pub(super) use self::{
-    credit::{BACKFILL_SHARE_DIVISOR, Load, is_medium},
-    liveness::{HEARTBEAT_INTERVAL, MAX_SILENCE_TIMEOUT},
+    credit::{Load, is_medium},
+    liveness::{HEARTBEAT_INTERVAL, Health, MAX_SILENCE_TIMEOUT},
+    total_window::TotalWindow,
 };
-use super::{MAX_BATCH_SIZE, MIN_MARGIN, trials::Trial};
+use super::{
+    MIN_MARGIN, TURN_SIZE, backfill_window::BulkLoad, batches::SINGLE_RUN_SIZE,
+    shadow_requests::ShadowRequest,
+};
 
 /// A coordinator keeps its index across links.
 pub(super) type CoordinatorIndex = usize;
@@ -34,7 +39,10 @@ pub(super) type CoordinatorIndex = usize;
 pub(super) struct Coordinators {
     states: Vec<CoordinatorState>,
     clock: SilenceClock,
+    /// Of the live requests.
     total_window: TotalWindow,
+    /// The longest `signing_delay` of the preferred coordinators.
+    max_signing_delay: Duration,
     dispatch_count: u64,
     /// The time of the last valid signature, or else of the term's start.
     pub last_progress_at: Duration,
@@ -47,7 +55,7 @@ pub(super) struct CoordinatorState {
     pub key: PublicKey,
     pub window: CreditWindow,
     /// The requests that it has been sent on this link, and has neither answered nor had cancelled.
-    pub request_ids: BTreeSet<RequestId>,
+    pub request_ids: HashSet<RequestId>,
     /// Whether it may still report requests and results that it kept from an earlier leader or link.
     pub may_report_retained: bool,
     /// A link that has carried no `Status` may be dead, so no `Retained` is awaited on it.
@@ -58,9 +66,12 @@ pub(super) struct CoordinatorState {
     pub has_ready_signers: bool,
     pub latency: LatencyEstimator,
     pub last_dispatch_count: u64,
-    pub trial: Option<Trial>,
+    pub shadow_request: Option<ShadowRequest>,
+    /// Whether it is preferred, and no other preferred coordinator has a clearly shorter signing delay.
+    pub is_nearest: bool,
+    pub distance: Distance,
     is_connected: bool,
-    is_silent: bool,
+    health: Health,
     liveness: Liveness,
     rating: Rating,
 }
@@ -70,7 +81,7 @@ impl Coordinators {
         let mut state = CoordinatorState {
             key,
             window: CreditWindow::default(),
-            request_ids: BTreeSet::new(),
+            request_ids: HashSet::default(),
             may_report_retained: true,
             has_sent_status: false,
             last_answer_at: None,
@@ -78,9 +89,11 @@ impl Coordinators {
             has_ready_signers: true,
             latency: LatencyEstimator::default(),
             last_dispatch_count: 0,
-            trial: None,
+            shadow_request: None,
+            is_nearest: false,
+            distance: Distance::default(),
             is_connected: true,
-            is_silent: false,
+            health: Health::Heard,
             liveness: Liveness::new(&self.clock, now),
             rating: Rating::default(),
         };
@@ -90,8 +103,8 @@ impl Coordinators {
         };
         let previous = &mut self.states[index];
         assert_eq!(
-            previous.window.used,
-            Load::default(),
+            previous.window.count_active(),
+            0,
             "the last link's credit was returned"
         );
         // A new link must not end a demotion.
@@ -121,36 +134,88 @@ impl Coordinators {
     pub(super) fn record_message(&mut self, index: CoordinatorIndex, now: Duration) -> bool {
         self.clock.record_message(now);
         self.has_new_message = true;
-        if self.states[index].liveness.record_message(&self.clock) {
+        if self.states[index].liveness.record_message(&self.clock, now) {
             self.demote_returning(index);
         }
-        std::mem::take(&mut self.states[index].is_silent)
+        std::mem::replace(&mut self.states[index].health, Health::Heard) != Health::Heard
     }
 
-    /// Returns a coordinator that has newly fallen silent.
-    pub(super) fn take_silent(&mut self, min_timeout: Duration) -> Option<CoordinatorIndex> {
-        let (index, _) = self.iter_responsive().find(|(_, state)| {
-            state.liveness.is_silent(&self.clock, min_timeout)
-                && (state.liveness).is_silent(&self.clock, 2 * self.compute_common_stall())
-        })?;
-        self.states[index].is_silent = true;
-        Some(index)
+    /// Returns a coordinator whose health has worsened since the last call.
+    pub(super) fn take_silent(
+        &mut self,
+        live_latency: Duration,
+    ) -> Option<(CoordinatorIndex, Health)> {
+        let connected =
+            (self.states.iter_mut().enumerate()).filter(|(_, state)| state.is_connected);
+        for (index, state) in connected {
+            let health = state.liveness.assess_health(&self.clock, live_latency);
+            if health > state.health {
+                state.health = health;
+                return Some((index, health));
+            }
+        }
+        None
     }
 
-    /// Returns the longest stall that most coordinators have had recently. Such stalls show saturated
-    /// machines, where moving the requests repeats their work and makes the next stall longer.
-    fn compute_common_stall(&self) -> Duration {
-        let connected = self.states.iter().filter(|state| state.is_connected);
-        let mut stalls =
-            Vec::from_iter(connected.map(|state| state.liveness.get_recent_stall(&self.clock)));
-        stalls.sort_unstable();
-        stalls[(stalls.len() - 1) / 2]
+    /// Sums over the coordinators that may still be working on their requests.
+    pub(super) fn sum_in_use(&self, get_count: impl Fn(CoordinatorIndex) -> usize) -> usize {
+        (0..self.states.len())
+            .filter(|index| self[*index].is_connected && self[*index].health != Health::Failed)
+            .map(get_count)
+            .sum()
+    }
+
+    pub(super) fn count_active(&self, class: TrafficClass) -> usize {
+        self.sum_in_use(|index| self[index].window.active[class].request_count)
+    }
+
+    pub(super) fn get_bulk_load(&self) -> BulkLoad {
+        BulkLoad {
+            backfill_count: self.count_active(TrafficClass::Backfill),
+            release_count: self.count_active(TrafficClass::Release),
+        }
+    }
+
+    pub(super) fn count_nearest(&self) -> usize {
+        self.iter_responsive()
+            .filter(|(_, state)| state.is_nearest)
+            .count()
+    }
+
+    pub(super) fn has_free_credit(&self, class: TrafficClass) -> bool {
+        (self.iter_responsive()).any(|(_, state)| state.window.get_free_count(class) >= TURN_SIZE)
+    }
+
+    /// Returns the part of the total window that single requests and releases each leave to the other.
+    pub(super) fn get_live_reserve(&self) -> usize {
+        let request_count = self.total_window.get_request_count();
+        request_count - subtract_reserve(request_count)
+    }
+
+    /// Returns the keys of the coordinators to which a ping is due.
+    pub(super) fn take_pings(&mut self, now: Duration) -> Vec<PublicKey> {
+        (self.states.iter_mut().filter(|state| state.is_connected))
+            .filter_map(|state| state.distance.take_ping(now).then_some(state.key))
+            .collect()
+    }
+
+    fn get_min_signing_delay(&self) -> Option<Duration> {
+        (self
+            .iter_responsive()
+            .filter(|(_, state)| state.is_preferred()))
+        .filter_map(|(_, state)| state.distance.get_signing_delay())
+        .min()
+    }
+
+    pub(super) fn get_max_signing_delay(&self) -> Duration {
+        self.max_signing_delay
     }
 
     pub(super) fn iter_responsive(
         &self,
     ) -> impl Iterator<Item = (CoordinatorIndex, &CoordinatorState)> + Clone {
-        (self.states.iter().enumerate()).filter(|(_, state)| state.is_connected && !state.is_silent)
+        (self.states.iter().enumerate())
+            .filter(|(_, state)| state.is_connected && state.health == Health::Heard)
     }
 
     pub(super) fn is_any_heard(&self, now: Duration) -> bool {
@@ -184,21 +249,37 @@ impl Coordinators {
         )
     }
 
-    pub(super) fn record_signature(&mut self, now: Duration) {
-        self.total_window.record_result(now);
+    pub(super) fn record_signature(&mut self, now: Duration, class: TrafficClass) {
+        if class != TrafficClass::Backfill {
+            self.total_window.record_result(now, self.max_signing_delay);
+        }
         self.last_progress_at = now;
     }
 
-    pub(super) fn divide_total_window(&mut self) {
-        let preferred_count = self
-            .iter_responsive()
-            .filter(|(_, state)| state.is_preferred())
-            .count();
-        let request_count = self.total_window.get_request_count() / preferred_count.max(1);
+    /// Finds the nearest coordinators, and divides the total window among them.
+    pub(super) fn update_windows(&mut self) {
+        let min_delay = self.get_min_signing_delay().unwrap_or_default();
+        self.max_signing_delay = Duration::ZERO;
         for state in &mut self.states {
-            let is_used = state.is_preferred() || preferred_count == 0;
-            state.window.max_request_count =
-                (request_count * usize::from(is_used)).max(MAX_BATCH_SIZE);
+            let is_preferred =
+                state.is_connected && state.health == Health::Heard && state.is_preferred();
+            let delay = state
+                .distance
+                .get_signing_delay()
+                .filter(|_| is_preferred)
+                .unwrap_or_default();
+            state.is_nearest = is_preferred && delay <= min_delay + MIN_MARGIN;
+            self.max_signing_delay = self.max_signing_delay.max(delay);
+        }
+        let nearest_count = self.count_nearest();
+        let request_count = self.total_window.get_request_count() / nearest_count.max(1);
+        for state in &mut self.states {
+            let get_max_count = |is_used: bool, count: usize| match is_used || nearest_count == 0 {
+                true => count.max(SINGLE_RUN_SIZE),
+                false => SINGLE_RUN_SIZE,
+            };
+            state.window.max_live_count = get_max_count(state.is_nearest, request_count);
+            state.window.max_backfill_count = get_max_count(state.is_preferred(), usize::MAX);
         }
     }
 
@@ -207,29 +288,41 @@ impl Coordinators {
         self.states[index].last_dispatch_count = self.dispatch_count;
     }
 
-    /// Returns whether `latency` and the coordinator's median are both outliers among the medians.
-    /// That finds a slow coordinator where single results vary too much to be outliers.
+    /// Returns whether `latency` and the coordinator's median both clearly exceed what is expected
+    /// of another. That finds a slow coordinator where single results vary too much to be outliers,
+    /// and one that understates its signing delay.
     pub(super) fn record_latency(&mut self, index: CoordinatorIndex, latency: Duration) -> bool {
         self.states[index].latency.record(latency);
         let latency = latency.min(self.states[index].latency.get_latency());
-        let medians = (self.iter_responsive().map(|(_, state)| &state.latency))
-            .filter(|estimator| estimator.has_samples())
-            .map(LatencyEstimator::get_latency);
-        // The spread of so few medians says little, so the margin is at least a quarter.
-        compute_outlier_threshold(medians, MIN_MARGIN.max(latency / 4))
-            .is_some_and(|threshold| latency > threshold)
+        let others = (self.iter_responsive())
+            .filter(|(other_index, state)| *other_index != index && state.is_preferred());
+        let expected_latencies = others.filter_map(|(_, state)| {
+            let median = state
+                .latency
+                .has_samples()
+                .then(|| state.latency.get_latency());
+            median.max(state.distance.get_signing_delay())
+        });
+        (expected_latencies.min()).is_some_and(|min| latency > min + MIN_MARGIN.max(latency / 4))
     }
 
     /// Returns whether this result demoted the coordinator.
     pub(super) fn record_result(&mut self, index: CoordinatorIndex, is_late: bool) -> bool {
-        let others = (self.iter_responsive())
-            .filter(|(other_index, state)| *other_index != index && state.is_preferred());
-        let (sum, count) = others.fold((0.0, 0.0), |(sum, count), (_, state)| {
+        let iter_others = || {
+            (self.iter_responsive())
+                .filter(|(other_index, state)| *other_index != index && state.is_preferred())
+        };
+        let nearest = iter_others().filter(|(_, state)| state.is_nearest);
+        let (sum, count) = nearest.fold((0.0, 0.0), |(sum, count), (_, state)| {
             (sum + state.rating.get_late_rate(), count + 1.0)
         });
+        let other_rate = match count > 0.0 {
+            true => Some(sum / count),
+            false => (iter_others().count() > 0).then_some(SOLE_COORDINATOR_LATE_RATE),
+        };
         let rating = &mut self.states[index].rating;
         let was_demoted = rating.is_demoted();
-        rating.record_result(is_late, (count > 0.0).then(|| sum / count));
+        rating.record_result(is_late, other_rate);
         rating.is_demoted() && !was_demoted
     }
 }
@@ -253,7 +346,8 @@ impl CoordinatorState {
         self.has_ready_signers && !self.rating.is_demoted()
     }
 
-    pub(super) fn record_heartbeat(&mut self, now: Duration) {
-        self.liveness.record_heartbeat(now);
+    pub(super) fn record_pong(&mut self, now: Duration, sent_at_us: u64, signing_time: Duration) {
+        self.distance.record_pong(now, sent_at_us, signing_time);
+        (self.liveness.detector).set_round_trip(self.distance.get_round_trip().unwrap_or_default());
     }
 }

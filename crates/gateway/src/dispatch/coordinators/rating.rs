@@ -8,6 +8,8 @@ const SAMPLE_WEIGHT: f32 = 1.0 / 16.0;
 /// Beside punctual coordinators, it takes this many late results in quick succession to be demoted.
 /// Beside others, it takes this multiple of their rate, so that general overload demotes nobody.
 const DEMOTION_FACTOR: f32 = 3.0;
+/// Stands for the others' rate if they are all more distant, and so have no results to compare.
+pub(super) const SOLE_COORDINATOR_LATE_RATE: f32 = SAMPLE_WEIGHT;
 
 #[derive(Default)]
 pub(super) struct Rating {

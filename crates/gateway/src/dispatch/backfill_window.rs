@@ -1,0 +1,229 @@
+//! How much backfill the cluster may have in flight (`journal/backfill-window.md`).
+//!
+//! As in LEDBAT (RFC 6817), the window grows while live requests see less queueing than a target, and
+//! shrinks while they see more. Their queueing delay is their latency less the least that their group
+//! has had at their coordinator, so groups at different distances give one signal.
+
+use std::time::Duration;
+
+use frostproof_flow::LatencyEstimator;
+
+use super::{FULL_TIMEOUT, MAX_BATCH_SIZE, MIN_MARGIN, TURN_SIZE, coordinators::TotalWindow};
+
+/// Backfill may always have this many requests in flight, so that it ends.
+pub(super) const MIN_BACKFILL_COUNT: usize = 4 * TURN_SIZE;
+/// Backfill may add this fraction to the latency of live requests, or `MIN_MARGIN` if that is more.
+const TARGET_DIVISOR: u32 = 8;
+/// An update needs this many live results, unless it has waited `MAX_UPDATE_INTERVAL` for them.
+const MIN_SAMPLE_COUNT: usize = 12;
+const MAX_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
+/// Live calls that are further apart on average are too few to control the window.
+const MAX_CALL_GAP: Duration = Duration::from_secs(1);
+/// Beside live requests a window is sent as this many batches, since each is a burst at its signers.
+const BATCHES_PER_WINDOW: usize = 8;
+const PACING_GAIN: f64 = 1.25;
+/// The relative change of the window when the delay is off its target by the target's own length.
+const DECREASE_GAIN: f64 = 0.125;
+const INCREASE_GAIN: f64 = 0.0625;
+
+/// The requests in flight.
+#[derive(Clone, Copy)]
+pub(super) struct BulkLoad {
+    pub backfill_count: usize,
+    pub release_count: usize,
+}
+
+/// One live request, from its dispatch to the commit of its result.
+pub(super) struct LiveSample {
+    pub sent_at: Duration,
+    /// The least earlier latency of its group at its coordinator.
+    pub min_latency: Option<Duration>,
+}
+
+pub(super) struct BackfillWindow {
+    /// Applies while there is live traffic.
+    request_count: usize,
+    /// Applies always. More would only queue at the signers.
+    pub total_window: TotalWindow,
+    /// The queueing delay that live requests have without backfill.
+    unloaded_delay: LatencyEstimator,
+    /// The mean of the live requests' latencies without queueing. Zero before the first.
+    live_latency: Duration,
+    /// The queueing delays of the live requests that were dispatched since `updated_at`.
+    delays: Vec<Duration>,
+    updated_at: Duration,
+    /// Whether backfill was at its minimum at `updated_at`.
+    was_unloaded: bool,
+    /// Whether the window has held back a request since `updated_at`.
+    was_limiting: bool,
+    /// The updates since the last decrease.
+    increase_count: u32,
+    live_calls: LiveCalls,
+    next_batch_at: Duration,
+}
+
+/// Followers track these too, so a new leader starts with the window that suits the traffic.
+struct LiveCalls {
+    accepted_at_unix_ms: u64,
+    last_call_at: Duration,
+    mean_gap: Duration,
+    /// The first call in this term that no live result has followed.
+    unanswered_since: Option<Duration>,
+}
+
+impl Default for BackfillWindow {
+    fn default() -> Self {
+        Self {
+            request_count: MIN_BACKFILL_COUNT,
+            total_window: TotalWindow::default(),
+            unloaded_delay: LatencyEstimator::with_latency(Duration::ZERO),
+            live_latency: Duration::ZERO,
+            delays: Vec::new(),
+            updated_at: Duration::ZERO,
+            was_unloaded: false,
+            was_limiting: false,
+            increase_count: u32::MAX,
+            live_calls: LiveCalls {
+                accepted_at_unix_ms: 0,
+                last_call_at: Duration::ZERO,
+                mean_gap: 2 * MAX_CALL_GAP,
+                unanswered_since: None,
+            },
+            next_batch_at: Duration::ZERO,
+        }
+    }
+}
+
+impl BackfillWindow {
+    /// Call it for each single request. Those of one call have one time of acceptance.
+    pub(super) fn record_live_request(
+        &mut self,
+        now: Duration,
+        accepted_at_unix_ms: u64,
+        is_leading: bool,
+    ) {
+        let calls = &mut self.live_calls;
+        if std::mem::replace(&mut calls.accepted_at_unix_ms, accepted_at_unix_ms)
+            != accepted_at_unix_ms
+        {
+            let gap = (now - calls.last_call_at).min(2 * MAX_CALL_GAP);
+            (calls.last_call_at, calls.mean_gap) = (now, (7 * calls.mean_gap + gap) / 8);
+            calls.unanswered_since = calls.unanswered_since.or(is_leading.then_some(now));
+        }
+    }
+
+    fn has_live_traffic(&self, now: Duration) -> bool {
+        let calls = &self.live_calls;
+        // Poisson arrivals practically never leave a gap of 16 times their mean.
+        calls.mean_gap < MAX_CALL_GAP
+            && now < calls.last_call_at + MAX_CALL_GAP.max(16 * calls.mean_gap)
+            && (calls.unanswered_since).is_none_or(|since| now < since + FULL_TIMEOUT)
+    }
+
+    pub(super) fn get_request_count(&self, now: Duration) -> usize {
+        match self.has_live_traffic(now) {
+            true => self.request_count,
+            false => self.total_window.get_request_count(),
+        }
+    }
+
+    pub(super) fn get_batch_size(&self, now: Duration) -> usize {
+        (self.get_request_count(now) / BATCHES_PER_WINDOW).clamp(TURN_SIZE, MAX_BATCH_SIZE)
+    }
+
+    /// Returns the time of the next batch, or `None` if the window is full. The packages of releases
+    /// count against it, so backfill yields to them without waiting for a delay.
+    pub(super) fn get_send_time(
+        &mut self,
+        now: Duration,
+        load: BulkLoad,
+        has_live_backlog: bool,
+    ) -> Option<Duration> {
+        if load.backfill_count < MIN_BACKFILL_COUNT {
+            return Some(now);
+        }
+        if has_live_backlog {
+            return None;
+        }
+        let is_full = load.backfill_count + load.release_count >= self.get_request_count(now);
+        self.was_limiting |= is_full || self.next_batch_at > now;
+        (!is_full).then_some(self.next_batch_at)
+    }
+
+    /// Spreads a window over a little less than a round trip, as RFC 9002 does in section 7.7.
+    pub(super) fn record_batch(&mut self, now: Duration, request_count: usize) {
+        if self.has_live_traffic(now) {
+            let fraction = request_count as f64 / self.request_count as f64;
+            let interval = self.live_latency.mul_f64(fraction / PACING_GAIN);
+            // The timer's lateness does not lower the rate.
+            self.next_batch_at = self
+                .next_batch_at
+                .max(now.saturating_sub(interval))
+                .min(now)
+                + interval;
+        }
+    }
+
+    pub(super) fn record_live_result(&mut self, now: Duration, sample: LiveSample, load: BulkLoad) {
+        self.live_calls.unanswered_since = None;
+        let latency = now - sample.sent_at;
+        let min_latency = sample.min_latency.unwrap_or(latency).min(latency);
+        // One slow group moves the mean little.
+        self.live_latency = match self.live_latency.is_zero() {
+            true => min_latency,
+            false => (31 * self.live_latency + min_latency.min(4 * self.live_latency)) / 32,
+        };
+        if sample.sent_at < self.updated_at {
+            return;
+        }
+        (self.delays).extend(sample.min_latency.map(|min| latency.saturating_sub(min)));
+        let interval = sample.sent_at - self.updated_at;
+        if interval >= MAX_UPDATE_INTERVAL
+            || self.delays.len() >= MIN_SAMPLE_COUNT && interval >= 5 * MIN_MARGIN
+        {
+            self.update_request_count(now, load);
+        }
+    }
+
+    fn update_request_count(&mut self, now: Duration, load: BulkLoad) {
+        let is_unloaded = load.backfill_count < MIN_BACKFILL_COUNT + TURN_SIZE;
+        let was_unloaded = std::mem::replace(&mut self.was_unloaded, is_unloaded);
+        // The upper quartile, which a few slow groups and retries do not move.
+        self.delays.sort_unstable();
+        let delay = self.delays.get(3 * self.delays.len() / 4).copied();
+        if let Some(delay) = delay
+            && (is_unloaded && was_unloaded || delay < self.unloaded_delay.get_latency())
+        {
+            self.unloaded_delay.record(delay);
+        }
+        let added_delay =
+            (delay.unwrap_or_default()).saturating_sub(self.unloaded_delay.get_latency());
+        let target = (self.live_latency / TARGET_DIVISOR).max(MIN_MARGIN);
+        let off_target = 1.0 - added_delay.div_duration_f64(target);
+        let window = self.request_count as f64;
+        let next_window = if off_target < 0.0 {
+            // At the minimum, the delay says nothing about the capacity for backfill.
+            self.increase_count = u32::MAX * u32::from(self.request_count == MIN_BACKFILL_COUNT);
+            let next_window = window * (1.0 + off_target * DECREASE_GAIN).max(0.5);
+            // A delay is not the window's fault if backfill already holds less than that.
+            match load.release_count > 0 && (load.backfill_count as f64) < next_window {
+                true => window,
+                false => next_window,
+            }
+        } else if !self.was_limiting && load.backfill_count < self.request_count / 4 {
+            // An unused window says nothing about the capacity (RFC 7661).
+            self.increase_count = u32::MAX;
+            window * 0.875
+        } else if self.was_limiting && load.backfill_count <= 2 * self.request_count {
+            // The gain rises with the time since the last decrease, as in H-TCP.
+            self.increase_count = self.increase_count.saturating_add(1);
+            window * (1.0 + off_target * (f64::from(self.increase_count) * INCREASE_GAIN).min(0.5))
+        } else {
+            window
+        };
+        self.request_count =
+            (next_window as usize).clamp(MIN_BACKFILL_COUNT, self.total_window.get_request_count());
+        self.delays.clear();
+        (self.updated_at, self.was_limiting) = (now, false);
+    }
+}

@@ -1,0 +1,86 @@
+//! Live requests go to the coordinators with the shortest time to a result (T18).
+
+use std::time::Duration;
+
+use frostproof_protocol::wire::*;
+
+use crate::{
+    coordinator_model::{CoordinatorModel, Reply},
+    harness::{Harness, NO_DEADLINE},
+};
+
+/// The first coordinator's link has a round trip of 60 ms, and the second's of 1 ms.
+fn create_leader(signing_times_ms: [u32; 2]) -> Harness {
+    let mut harness = Harness::new();
+    harness.start_standby();
+    let pings = harness.gateway.take_coordinator_pings(harness.get_now());
+    for (index, delay_ms) in [(1, 1), (0, 59)] {
+        harness.advance_clock(delay_ms);
+        let (key, GatewayToCoordinator::Ping { sent_at_us }) = pings[index] else {
+            panic!("{pings:?} are not pings");
+        };
+        let pong = CoordinatorToGateway::Pong {
+            sent_at_us,
+            signing_time_us: 1000 * signing_times_ms[index],
+        };
+        harness.send_as_coordinator(key, pong);
+    }
+    harness.start_term();
+    harness
+}
+
+/// Submits a request every 10 ms, and returns how many of each quarter took longer than `max_latency_ms`.
+fn count_slow_requests(
+    harness: &mut Harness,
+    count: usize,
+    latencies_ms: [u64; 2],
+    max_latency_ms: u64,
+) -> [usize; 4] {
+    let (mut model, mut ids, mut slow_counts) = (CoordinatorModel::default(), Vec::new(), [0; 4]);
+    let (age, second) = (max_latency_ms as usize / 10, harness.coordinators[1]);
+    for index in 0..count {
+        let group = ["group-1", "group-2"][index % 2];
+        ids.push(harness.submit_request(group, &format!("{:?}", harness.elapsed), NO_DEADLINE));
+        model.run(harness, 10, |key, _| Reply::Sign {
+            latency_ms: latencies_ms[usize::from(key == second)],
+        });
+        slow_counts[4 * index / count] +=
+            usize::from(index >= age && harness.get_result(ids[index - age]).is_none());
+    }
+    slow_counts
+}
+
+#[test]
+fn every_request_of_a_new_leader_goes_to_the_coordinator_with_the_shortest_path_to_the_members() {
+    for (signing_times_ms, expected_index) in [([80, 80], 1), ([20, 150], 0)] {
+        let mut harness = create_leader(signing_times_ms);
+        for index in 0..20 {
+            harness.submit_request("group-1", &index.to_string(), NO_DEADLINE);
+        }
+        let expected = harness.coordinators[expected_index];
+        assert!(harness.dispatches.iter().all(|(key, _)| *key == expected));
+        let delay_ms = [80, 81][expected_index];
+        assert_eq!(
+            harness.gateway.get_signing_delay(),
+            Some(Duration::from_millis(delay_ms))
+        );
+    }
+}
+
+#[test]
+fn requests_move_to_a_distant_coordinator_when_the_near_one_falls_silent() {
+    let mut harness = create_leader([80, 80]);
+    harness.submit_request("group-1", "a", NO_DEADLINE);
+    harness.paused_coordinator = Some(harness.dispatches.pop_front().unwrap().0);
+    harness.advance_clock(61);
+    assert_eq!(harness.dispatches[0].0, harness.coordinators[0]);
+}
+
+#[test]
+fn coordinator_that_understates_its_signing_time_soon_gets_no_requests() {
+    for latency_ms in [250, 60_000] {
+        let mut harness = create_leader([80, 1]);
+        let slow_counts = count_slow_requests(&mut harness, 1000, [140, latency_ms], 150);
+        assert!(matches!(slow_counts, [1..=250, 0, 0, 0]), "{slow_counts:?}");
+    }
+}
