@@ -1,11 +1,10 @@
 //! Path and query parameters, with rejections that are problem documents.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::time::Duration;
 
 use axum::{
-    RequestExt,
-    extract::{FromRequestParts, MatchedPath, Request, State},
-    http::{Method, request::Parts},
+    extract::FromRequestParts,
+    http::{Uri, request::Parts},
 };
 use frostproof_protocol::Statement;
 use serde::{Deserialize, de::DeserializeOwned};
@@ -48,37 +47,27 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, _state: &S) -> Result<Self, Problem> {
-        let has_value = |pair: &&str| !EMPTY_PARAMETERS.contains(pair);
-        let pairs: Vec<_> = parts
-            .uri
-            .query()
-            .unwrap_or_default()
-            .split('&')
-            .filter(has_value)
-            .collect();
-        let query = pairs.join("&");
-        let deserializer =
-            serde_urlencoded::Deserializer::new(form_urlencoded::parse(query.as_bytes()));
-        serde_path_to_error::deserialize(deserializer)
-            .map(Self)
-            .map_err(|error| Problem::from_malformed(format!("query parameter {error}")))
+        parse_query(&parts.uri).map(Self)
     }
 }
 
-/// Rejects any query of the `operations`, whose handlers extract none.
-pub(crate) async fn reject_unexpected_query(
-    State(operations): State<Arc<HashMap<String, Vec<Method>>>>,
-    route: MatchedPath,
-    mut request: Request,
-) -> Result<Request, Problem> {
+fn parse_query<T: DeserializeOwned>(uri: &Uri) -> Result<T, Problem> {
+    let has_value = |pair: &&str| !EMPTY_PARAMETERS.contains(pair);
+    let pairs = Vec::from_iter(uri.query().unwrap_or_default().split('&').filter(has_value));
+    let query = pairs.join("&");
+    let deserializer =
+        serde_urlencoded::Deserializer::new(form_urlencoded::parse(query.as_bytes()));
+    serde_path_to_error::deserialize(deserializer)
+        .map_err(|error| Problem::from_malformed(format!("query parameter {error}")))
+}
+
+/// Rejects any query, for an operation whose handler extracts none.
+pub(crate) fn reject_query(uri: &Uri) -> Result<(), Problem> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct EmptyQuery {}
 
-    if (operations.get(route.as_str())).is_some_and(|methods| methods.contains(request.method())) {
-        request.extract_parts::<Query<EmptyQuery>>().await?;
-    }
-    Ok(request)
+    parse_query::<EmptyQuery>(uri).map(drop)
 }
 
 #[derive(Clone, Copy, Deserialize, IntoParams)]

@@ -23,6 +23,7 @@ mod group_binding;
 mod isolation;
 mod job_queue;
 mod jobs;
+mod json_writer;
 mod limits;
 mod lingering_stream;
 mod local_state;

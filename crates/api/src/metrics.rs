@@ -6,7 +6,7 @@ use axum::{
     extract::{MatchedPath, Request, State},
     http::Method,
     middleware::Next,
-    response::Response,
+    response::{IntoResponse, Response},
 };
 use prometheus_client::{
     encoding::EncodeLabelSet,
@@ -68,6 +68,15 @@ pub(crate) async fn record_call(
     request: Request,
     next: Next,
 ) -> Response {
+    measure_call(&metrics, &route, request, |request| next.run(request)).await
+}
+
+pub(crate) async fn measure_call<F: Future<Output = impl IntoResponse>>(
+    metrics: &ApiMetrics,
+    route: &MatchedPath,
+    request: Request,
+    handle: impl FnOnce(Request) -> F,
+) -> Response {
     let started_at = Instant::now();
     let method = match *request.method() {
         Method::GET => "GET",
@@ -75,7 +84,7 @@ pub(crate) async fn record_call(
         Method::DELETE => "DELETE",
         _ => "other",
     };
-    let response = next.run(request).await;
+    let response = handle(request).await.into_response();
     let labels = CallLabels {
         method,
         route: route.as_str().to_owned(),

@@ -1,20 +1,24 @@
 //! The JSON of an acknowledged request.
 
 use axum::{
-    Json,
-    http::{StatusCode, header},
+    body::Body,
+    http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
 use base64::{Engine, engine::general_purpose::STANDARD};
-use frostproof_formats::{
-    DsseEnvelope, HashAlgorithm, build_dsse_envelope, compute_key_id, encode_signature_file,
-};
+use bytes::Bytes;
+use frostproof_formats::{HashAlgorithm, compute_key_id, encode_signature_file};
 use frostproof_protocol::{Group, MinisignStatement, Name, Priority, RequestId, Statement};
 use frostproof_store::RequestResult;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{acceptance::Acknowledged, local_state::LocalState, problem::PROBLEM_CONTENT_TYPE};
+use crate::{
+    acceptance::Acknowledged,
+    json_writer::{Base64, write_json},
+    local_state::LocalState,
+    problem::PROBLEM_CONTENT_TYPE,
+};
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -145,10 +149,25 @@ struct SignedFields {
     /// The DSSE envelope, for format `dsse`. Omitted in lists and with `envelope=false`.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Object>)]
-    envelope: Option<DsseEnvelope>,
+    envelope: Option<EnvelopeView>,
     /// The text file of an `sshsig`, `openpgp` or minisign `comment` signature. Omitted like `envelope`.
     #[serde(skip_serializing_if = "Option::is_none")]
     signature_file: Option<String>,
+}
+
+/// The JSON of a [`frostproof_formats::DsseEnvelope`].
+#[derive(Serialize)]
+struct EnvelopeView {
+    #[serde(rename = "payloadType")]
+    payload_type: String,
+    payload: Base64<Bytes>,
+    signatures: [SignatureView; 1],
+}
+
+#[derive(Serialize)]
+struct SignatureView {
+    keyid: String,
+    sig: Base64<[u8; 64]>,
 }
 
 /// Present if `state` is `refused`.
@@ -204,15 +223,21 @@ impl RequestView {
             }) => {
                 let key = &group.descriptor.group_key;
                 signed.signature = Some(STANDARD.encode(signature.0));
-                signed.key_id = Some(compute_key_id(key));
+                let key_id = signed.key_id.insert(compute_key_id(key));
                 signed.attempt_count = Some(attempt_count);
                 match statement.as_ref().filter(|_| has_envelope) {
                     Some(Statement::Dsse {
                         payload_type,
                         payload,
                     }) => {
-                        signed.envelope =
-                            Some(build_dsse_envelope(payload_type, payload, key, &signature));
+                        signed.envelope = Some(EnvelopeView {
+                            payload_type: payload_type.clone(),
+                            payload: Base64(payload.clone()),
+                            signatures: [SignatureView {
+                                keyid: key_id.clone(),
+                                sig: Base64(signature.0),
+                            }],
+                        });
                     }
                     Some(
                         Statement::Raw { .. } | Statement::Minisign(MinisignStatement::File { .. }),
@@ -259,12 +284,23 @@ impl RequestView {
             finished_at_unix_ms,
         }
     }
+
+    /// Returns about the length of the JSON, so that its buffer need not grow.
+    pub fn estimate_size_bytes(&self) -> usize {
+        let envelope = self.signed.envelope.as_ref();
+        640 + envelope.map_or(0, |envelope| 256 + envelope.payload.0.len() * 4 / 3)
+    }
 }
 
 impl IntoResponse for RequestView {
     fn into_response(self) -> Response {
-        let content_type = (self.state == RequestState::Refused)
-            .then_some([(header::CONTENT_TYPE, PROBLEM_CONTENT_TYPE)]);
-        (self.state.get_status(), content_type, Json(self)).into_response()
+        let content_type = match self.state {
+            RequestState::Refused => PROBLEM_CONTENT_TYPE,
+            _ => "application/json",
+        };
+        let mut json = Vec::with_capacity(self.estimate_size_bytes());
+        write_json(&mut json, &self);
+        let headers = [(header::CONTENT_TYPE, HeaderValue::from_static(content_type))];
+        (self.state.get_status(), headers, Body::from(json)).into_response()
     }
 }

@@ -5,9 +5,8 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     body::{Body, BodyDataStream, Bytes, HttpBody},
-    extract::{Request, State},
+    extract::Request,
     http::{Version, header},
-    middleware::Next,
     response::Response,
 };
 use frostproof_protocol::Hash;
@@ -80,10 +79,10 @@ fn compute_max_buffered_bytes(request: &Request) -> usize {
 }
 
 /// Also counts the call as in progress, for a shutdown.
-pub(crate) async fn meter_response(
-    State(meter): State<Arc<ResponseMeter>>,
+pub(crate) async fn meter_response<F: Future<Output = Response>>(
+    meter: Arc<ResponseMeter>,
     mut request: Request,
-    next: Next,
+    handle: impl FnOnce(Request) -> F,
 ) -> Result<Response, Problem> {
     let call = meter.calls.token();
     let token_hash = (request.headers().get(header::AUTHORIZATION)).and_then(hash_bearer_token);
@@ -104,7 +103,7 @@ pub(crate) async fn meter_response(
     // Such a response may hold an acknowledgement, or a token that is shown only once.
     let has_effect = !request.method().is_safe();
     let is_proxied = valid_hash.is_some() && request.headers().contains_key(header::VIA);
-    let response = next.run(request).await;
+    let response = handle(request).await;
     let size_bytes = get_body_bytes(&response);
     if size_bytes > INCLUDED_BYTES {
         // An encoder's buffer is up to half empty. Of a large response, this covers four slices.

@@ -22,6 +22,7 @@ use crate::{
     authentication::{Caller, Submitter},
     extract::{Query, WaitQuery},
     jobs::JobClass,
+    json_writer::write_json,
     limits::SMALL_BODY_BYTES,
     memory_budget::MemoryPermit,
     metrics::ApiMetrics,
@@ -267,7 +268,13 @@ impl BatchCall {
                         BatchResult::Rejected(problem)
                     }
                 });
-            let array = serde_json::to_vec(&Vec::from_iter(results)).expect("all keys are strings");
+            let results = Vec::from_iter(results);
+            let sizes_bytes = results.iter().map(|result| match result {
+                BatchResult::Acknowledged(view) => view.estimate_size_bytes(),
+                BatchResult::Rejected(_) => 0,
+            });
+            let mut array = Vec::with_capacity(sizes_bytes.sum());
+            write_json(&mut array, &results);
             let array = Bytes::from(array.into_boxed_slice());
             EncodedChunk {
                 json: array.slice(1..array.len() - 1),

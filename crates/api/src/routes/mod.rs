@@ -4,6 +4,7 @@ mod batches;
 mod evidence;
 mod groups;
 mod manifest;
+mod middleware;
 mod page;
 mod parts;
 mod requests;
@@ -19,20 +20,21 @@ use std::sync::Arc;
 use axum::{
     Router,
     http::{Method, Uri, header},
-    middleware,
+    middleware::from_fn_with_state,
     routing::get,
 };
 use bytes::Bytes;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub(crate) use self::parts::Parts;
-use self::parts::RouterState;
+use self::{
+    middleware::{Middleware, run_operation},
+    parts::RouterState,
+};
 use crate::{
     context::ApiContext,
-    extract::reject_unexpected_query,
     metrics, openapi,
     problem::{ErrorCode, Problem},
-    response_meter::meter_response,
 };
 
 pub(crate) fn build_router(parts: Arc<Parts>, context: &ApiContext) -> Router {
@@ -67,24 +69,23 @@ pub(crate) fn build_router(parts: Arc<Parts>, context: &ApiContext) -> Router {
         .routes(routes!(status::get_metrics))
         .split_for_parts();
     let document = openapi::complete_document(&document);
-    let operations_without_query = Arc::new(openapi::list_operations_without_query(&document));
+    let middleware = Arc::new(Middleware {
+        metrics: context.metrics.clone(),
+        meter: parts.meter.clone(),
+        operations_without_query: openapi::list_operations_without_query(&document),
+    });
     let document = Bytes::from(document.to_string());
     let get_document =
         move || async move { ([(header::CONTENT_TYPE, "application/json")], document) };
     router
-        .route_layer(middleware::map_request_with_state(
-            operations_without_query,
-            reject_unexpected_query,
-        ))
-        .route_layer(middleware::from_fn_with_state(
-            parts.meter.clone(),
-            meter_response,
-        ))
-        .route("/openapi.json", get(get_document))
-        .route_layer(middleware::from_fn_with_state(
-            context.metrics.clone(),
-            metrics::record_call,
-        ))
+        .route_layer(from_fn_with_state(middleware, run_operation))
+        .route(
+            "/openapi.json",
+            get(get_document).route_layer(from_fn_with_state(
+                context.metrics.clone(),
+                metrics::record_call,
+            )),
+        )
         .with_state(RouterState(parts))
         .merge(context.extra_routes.clone())
         .method_not_allowed_fallback(|method: Method, uri: Uri| async move {

@@ -41,18 +41,39 @@ pub fn parse_json<'de, T: Deserialize<'de>>(bytes: &'de [u8]) -> Result<T, JsonE
 
 /// Serde adapter for standard padded base64.
 pub mod base64_bytes {
-    use base64::{Engine, display::Base64Display, engine::general_purpose::STANDARD};
+    use std::{fmt, sync::LazyLock};
+
+    use base64::{Engine, display::Base64Display, engine, engine::general_purpose::PAD};
     use bytes::Bytes;
-    use serde::{Deserialize, Deserializer, Serializer, de};
+    use serde::{Deserializer, Serializer, de};
+
+    #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+    pub static ENGINE: LazyLock<engine::Simd> = LazyLock::new(|| engine::Simd::standard(PAD));
+    #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
+    pub static ENGINE: LazyLock<engine::GeneralPurpose> =
+        LazyLock::new(|| engine::GeneralPurpose::new(&base64::alphabet::STANDARD, PAD));
 
     pub fn serialize<S: Serializer>(bytes: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(&Base64Display::new(bytes, &STANDARD))
+        serializer.collect_str(&Base64Display::new(bytes, &*ENGINE))
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
-        STANDARD
-            .decode(String::deserialize(deserializer)?)
-            .map(Bytes::from)
-            .map_err(|error| de::Error::custom(format_args!("invalid base64: {error}")))
+        deserializer.deserialize_str(Base64Visitor)
+    }
+
+    /// Decodes the input's own text, without a copy.
+    struct Base64Visitor;
+
+    impl de::Visitor<'_> for Base64Visitor {
+        type Value = Bytes;
+
+        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+            formatter.write_str("a string")
+        }
+
+        fn visit_str<E: de::Error>(self, text: &str) -> Result<Bytes, E> {
+            (ENGINE.decode(text).map(Bytes::from))
+                .map_err(|error| E::custom(format_args!("invalid base64: {error}")))
+        }
     }
 }
