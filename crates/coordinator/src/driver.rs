@@ -262,25 +262,36 @@ impl<H: Hooks<Coordinator>> Driver<H> {
         }
     }
 
-    /// Sends the packages of one request in one message.
+    /// Sends the packages of one request in one message. Hints trade bytes for the signer's CPU time,
+    /// so a link that has not written its earlier frames gets few (journal/hints.md).
     fn send_to_signer(&self, messages: &[(PublicKey, Rc<EncodedMessage<CoordinatorToSigner>>)]) {
+        let is_drained = (self.links.get_link(&messages[0].0)).is_none_or(Link::is_drained);
         for chunk in messages.chunk_by(|first, second| {
             let batches = get_rounds(first.1.get_message()).zip(get_rounds(second.1.get_message()));
             batches.is_some_and(|(first, second)| first.has_same_request(second))
         }) {
             let (key, message) = &chunk[0];
-            match get_rounds(message.get_message()).filter(|_| chunk.len() > 1) {
-                Some(first) => {
+            let batch = match get_rounds(message.get_message()) {
+                Some(first) if chunk.len() > 1 => {
                     let batches = chunk
                         .iter()
                         .filter_map(|item| get_rounds(item.1.get_message()));
                     let rounds = batches.cloned().flat_map(RoundBatch::into_rounds);
-                    let merged =
-                        CoordinatorToSigner::SignRounds(RoundBatch::new(first.class, rounds));
-                    self.links.send_message(key, &EncodedMessage::new(merged));
+                    let merged = RoundBatch::new(first.class, rounds);
+                    if is_drained {
+                        merged
+                    } else {
+                        merged.strip_hints()
+                    }
                 }
-                None => self.links.send_message(key, message),
-            }
+                Some(batch) if !is_drained => batch.strip_hints(),
+                _ => {
+                    self.links.send_message(key, message);
+                    continue;
+                }
+            };
+            let message = EncodedMessage::new(CoordinatorToSigner::SignRounds(batch));
+            self.links.send_message(key, &message);
         }
     }
 

@@ -3,15 +3,20 @@
 use std::{
     collections::{BTreeSet, HashMap},
     ops::Index,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
+use frostproof_frost::SignatureVerifier;
 use frostproof_protocol::{Group, Hash, Manifest, MemberIndex};
 
 use crate::signers::Signers;
 
+/// Filled by the group's first aggregation, with `None` if the group key is not a curve point.
+pub type GroupVerifier = OnceLock<Option<Box<SignatureVerifier>>>;
+
 pub struct GroupState {
     pub group: Arc<Group>,
+    pub verifier: Arc<GroupVerifier>,
     pub excluded_mask: u64,
     /// By member index.
     signer_indices: Vec<usize>,
@@ -57,6 +62,7 @@ impl Groups {
                 .or_insert_with(|| {
                     self.groups.push(GroupState {
                         group: group.clone(),
+                        verifier: Arc::default(),
                         excluded_mask: 0,
                         signer_indices: (group.descriptor.members.iter())
                             .map(|member| {

@@ -1,6 +1,6 @@
 //! The curve arithmetic of the coordinator, as pure functions that may run on any thread.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use frostproof_flow::{Cost, ROUND_COST, compute_cost};
 use frostproof_frost::{
@@ -11,6 +11,7 @@ use frostproof_protocol::{MemberIndex, ShareEnvelope, Signature, Signed};
 use crate::{
     PreparedRound, RoundInput,
     blame::{Findings, ShareCheck},
+    groups::GroupVerifier,
     member_mask::build_mask,
 };
 
@@ -24,7 +25,7 @@ pub struct Job {
 
 pub(crate) enum Work {
     Prepare(RoundInput, Arc<MessageSigner>),
-    Aggregate(Arc<PreparedRound>, Vec<[u8; 32]>),
+    Aggregate(Arc<PreparedRound>, Vec<[u8; 32]>, Arc<GroupVerifier>),
     CheckShares(ShareCheck),
 }
 
@@ -61,29 +62,23 @@ impl Job {
     /// Returns one result per job, in order. The jobs may be of any kinds and groups.
     pub fn run_batch(jobs: Vec<Self>) -> Vec<JobResult> {
         let (mut inputs, mut aggregations) = (Vec::new(), Vec::new());
-        let mut verifiers = BTreeMap::new();
         for job in &jobs {
             match &job.work {
                 Work::Prepare(input, signer) => inputs.push((input, &**signer)),
-                Work::Aggregate(prepared, shares) => {
-                    let group_key = prepared.input.group.descriptor.group_key.0;
-                    (verifiers.entry(group_key))
-                        .or_insert_with(|| SignatureVerifier::new(&group_key).ok());
-                    aggregations.push((&prepared.round, shares, group_key));
+                Work::Aggregate(prepared, shares, verifier) => {
+                    let round = &prepared.round;
+                    aggregations.extend(get_verifier(verifier, prepared).map(|verifier| {
+                        AggregationInput {
+                            round,
+                            shares,
+                            verifier,
+                        }
+                    }));
                 }
                 Work::CheckShares(_) => {}
             }
         }
         let mut rounds = RoundInput::prepare_batch(&inputs).into_iter();
-        let aggregations = Vec::from_iter(aggregations.iter().filter_map(
-            |(round, shares, group_key)| {
-                Some(AggregationInput {
-                    round,
-                    shares,
-                    verifier: verifiers[group_key].as_ref()?,
-                })
-            },
-        ));
         let mut signatures = aggregate_rounds(&aggregations).into_iter();
         let finish_job = |job: Self| JobResult {
             round_counter: job.round_counter,
@@ -96,9 +91,9 @@ impl Job {
                             .map_err(|_| find_invalid_members(&input)),
                     )
                 }
-                Work::Aggregate(prepared, _) => {
-                    let verifier = verifiers[&prepared.input.group.descriptor.group_key.0].as_ref();
-                    let signature = verifier.and_then(|_| signatures.next()?.ok());
+                Work::Aggregate(prepared, _, verifier) => {
+                    let signature =
+                        get_verifier(&verifier, &prepared).and_then(|_| signatures.next()?.ok());
                     Outcome::Aggregated(signature.map(Signature))
                 }
                 Work::CheckShares(check) => Outcome::SharesChecked(check.run()),
@@ -110,6 +105,14 @@ impl Job {
     pub fn run(self) -> JobResult {
         Self::run_batch(vec![self]).remove(0)
     }
+}
+
+fn get_verifier<'a>(
+    verifier: &'a GroupVerifier,
+    prepared: &PreparedRound,
+) -> Option<&'a SignatureVerifier> {
+    let group_key = &prepared.input.group.descriptor.group_key.0;
+    (verifier.get_or_init(|| SignatureVerifier::new(group_key).ok().map(Box::new))).as_deref()
 }
 
 /// Returns the mask of the members whose commitments do not decode.

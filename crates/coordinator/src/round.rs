@@ -98,6 +98,7 @@ impl PreparedRound {
             commitments: self.input.commitments.clone(),
             challenge: self.package.challenge,
             header_signature: self.header.signature,
+            hints: self.round.get_hints().to_vec(),
         }
     }
 }

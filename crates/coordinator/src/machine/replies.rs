@@ -293,7 +293,8 @@ impl Coordinator {
                 .envelopes
                 .iter()
                 .map(|(_, envelope)| envelope.body.share.0);
-            let work = Work::Aggregate(prepared.clone(), shares.collect());
+            let verifier = self.groups[attempt.group_index].verifier.clone();
+            let work = Work::Aggregate(prepared.clone(), shares.collect(), verifier);
             self.jobs[attempt.class as usize].push_back(Job {
                 round_counter,
                 work,

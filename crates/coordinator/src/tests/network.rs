@@ -647,7 +647,7 @@ impl Network {
                     ..(**template).clone()
                 })))
             }
-            Work::Aggregate(_, shares) => {
+            Work::Aggregate(_, shares, _) => {
                 let is_valid = shares.iter().all(|share| *share == MODEL_VALID_SHARE);
                 Outcome::Aggregated(is_valid.then_some(Signature([0; 64])))
             }

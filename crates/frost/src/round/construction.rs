@@ -10,6 +10,9 @@ use crate::curve::{
 use crate::scalar::{decode_identifier, derive_weights};
 use crate::{Error, KeyShare, Result, WireCommitment, hash};
 
+/// The hints of the binding sum precede those of the wire points.
+const SUM_HINT_COUNT: usize = 2;
+
 /// One input of [`build_rounds`].
 #[derive(Clone, Copy)]
 pub struct RoundInput<'a> {
@@ -54,17 +57,17 @@ impl<'a> RoundInput<'a> {
         self.participants.iter().enumerate().map(|(index, entry)| {
             [0, 1].map(|offset| HintedPoint {
                 encoding: entry.1[offset],
-                x_hint: *(self.hints.get(2 * index + offset)).unwrap_or(&HintedPoint::NO_HINT),
+                x_hint: *(self.hints.get(SUM_HINT_COUNT + 2 * index + offset))
+                    .unwrap_or(&HintedPoint::NO_HINT),
             })
         })
     }
 
     fn get_claimed_binding_sum(&self) -> Option<HintedPoint> {
-        let &[encoding, x_hint] = self
-            .hints
-            .get(2 * self.participants.len()..)?
-            .first_chunk()?;
-        Some(HintedPoint { encoding, x_hint })
+        Some(HintedPoint {
+            encoding: *self.hints.first()?,
+            x_hint: *self.hints.get(1).unwrap_or(&HintedPoint::NO_HINT),
+        })
     }
 
     /// Returns a round that has only its identifiers and wire commitments.
@@ -150,7 +153,10 @@ fn decode_rounds<A: Arithmetic>(
         }
         let wire_points = wire_commitments[range.clone()].as_flattened();
         if round.own_points.is_none() && wire_points[0].x_hint != HintedPoint::NO_HINT {
-            round.hints.reserve_exact(wire_points.len() + 2);
+            round
+                .hints
+                .reserve_exact(SUM_HINT_COUNT + wire_points.len());
+            round.hints.resize(SUM_HINT_COUNT, HintedPoint::NO_HINT);
             round
                 .hints
                 .extend(wire_points.iter().map(|point| point.x_hint));
@@ -270,16 +276,15 @@ fn compute_group_commitments<A: Arithmetic>(backend: A, drafts: &mut [Draft<A::P
 
     let (commitments, hinted_sums) = encoded_points.split_at(point_lists.len());
     let mut commitments = commitments.iter().map(|point| point.encoding);
-    let mut hints = hinted_sums
-        .iter()
-        .flat_map(|point| [point.encoding, point.x_hint]);
+    let mut hinted_sums = hinted_sums.iter();
     for Draft { round, .. } in drafts {
         round.group_commitment = commitments.next().expect("each list has a sum");
         if let Some(own) = round.own_points.as_mut().filter(|_| has_idle_lanes) {
             own.commitment_share = commitments.next();
         }
-        if !round.hints.is_empty() {
-            round.hints.extend(hints.by_ref().take(2));
+        if let Some(hints) = round.hints.first_chunk_mut::<SUM_HINT_COUNT>() {
+            let sum = hinted_sums.next().expect("each round with hints has a sum");
+            *hints = [sum.encoding, sum.x_hint];
         }
     }
 }
@@ -346,11 +351,7 @@ mod tests {
             let round = Round::from_wire(&[9; 32], b"", &participants).unwrap();
             let sum = round.binding_factors[0] * decode(participants[0].1[1]);
             let claim = sum + errors.get(index).unwrap_or(&EdwardsPoint::identity());
-            (
-                participants,
-                round,
-                [[0; 32], [0; 32], claim.compress().0, [0; 32]],
-            )
+            (participants, round, [claim.compress().0])
         }));
         let inputs = Vec::from_iter(cases.iter().map(|(participants, _, hints)| RoundInput {
             hints,

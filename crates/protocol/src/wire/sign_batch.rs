@@ -16,6 +16,10 @@ pub const MAX_BATCH_ROUND_COUNT: usize = 256;
 pub struct RoundBatch {
     pub class: TrafficClass,
     requests: Vec<SignBatch>,
+    /// The number of [`SignRequest::hints`] of each round.
+    hint_count: u8,
+    /// The hints of all rounds, in order.
+    hint_bytes: Vec<u8>,
 }
 
 impl RoundBatch {
@@ -23,7 +27,15 @@ impl RoundBatch {
     pub fn new(class: TrafficClass, rounds: impl IntoIterator<Item = SignRequest>) -> Self {
         let rounds = rounds.into_iter();
         let mut requests: Vec<SignBatch> = Vec::with_capacity(rounds.size_hint().0);
-        for round in rounds {
+        let (mut hint_count, mut hint_bytes) = (None, Vec::new());
+        for mut round in rounds {
+            let mut hints = std::mem::take(&mut round.hints);
+            let hint_count = *hint_count.get_or_insert_with(|| {
+                hint_bytes.reserve(requests.capacity() * size_of_val(&*hints));
+                u8::try_from(hints.len()).unwrap_or(u8::MAX)
+            });
+            hints.resize(hint_count.into(), [0; 32]);
+            hint_bytes.extend_from_slice(hints.as_flattened());
             match requests.last_mut() {
                 Some(batch) if batch.can_append(&round) => {
                     batch.further_packages.push(FurtherPackage {
@@ -39,7 +51,24 @@ impl RoundBatch {
                 }),
             }
         }
-        Self { class, requests }
+        Self {
+            class,
+            requests,
+            hint_count: hint_count.unwrap_or(0),
+            hint_bytes,
+        }
+    }
+
+    /// Returns a copy for a link that has no bandwidth to spare: each round keeps only its first hint.
+    pub fn strip_hints(&self) -> Self {
+        let first_hints =
+            (self.hint_bytes.as_chunks::<32>().0.iter()).step_by(self.hint_count.max(1).into());
+        Self {
+            class: self.class,
+            requests: self.requests.clone(),
+            hint_count: self.hint_count.min(1),
+            hint_bytes: first_hints.flatten().copied().collect(),
+        }
     }
 
     pub fn get_first_round(&self) -> Option<&SignRequest> {
@@ -69,6 +98,11 @@ impl RoundBatch {
             }
         }
         rounds.truncate(MAX_BATCH_ROUND_COUNT);
+        let hint_lists = (self.hint_bytes.as_chunks().0).chunks(self.hint_count.max(1).into());
+        for (round, hints) in rounds.iter_mut().zip(hint_lists) {
+            // No more are useful, and a waiting round is not charged for them.
+            round.hints = hints[..hints.len().min(2 * round.commitments.len() + 2)].to_vec();
+        }
         rounds
     }
 
@@ -126,6 +160,7 @@ impl SignBatch {
                 commitments: package.commitments,
                 challenge: package.challenge,
                 header_signature: package.header_signature,
+                hints: Vec::new(),
                 statement: requests[first_index].statement.clone(),
                 ..requests[first_index]
             });

@@ -50,6 +50,10 @@ pub struct SignRequest {
     pub commitments: Vec<(MemberIndex, WireCommitment)>,
     pub challenge: ScalarBytes,
     pub header_signature: Signature,
+    /// Untrusted intermediate values that shorten the signer's arithmetic, and change no result. The
+    /// first saves the most. Only a [`RoundBatch`] carries them.
+    #[borsh(skip)]
+    pub hints: Vec<[u8; 32]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

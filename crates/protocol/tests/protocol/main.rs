@@ -1,5 +1,6 @@
 //! Encodings and the manifest.
 
 mod encoding;
+mod hints;
 mod json;
 mod manifest;

@@ -175,7 +175,8 @@ fn finish_message<'a>(
     drafts: &mut impl Iterator<Item = Result<RoundDraft<'a>, DeclineReason>>,
 ) -> Verification {
     let (mut rounds, mut rejections) = (Vec::with_capacity(requests.len()), Vec::new());
-    for (request, draft) in requests.into_iter().zip(drafts) {
+    for (mut request, draft) in requests.into_iter().zip(drafts) {
+        request.hints = Vec::new();
         match statement.as_ref().map_err(|reason| *reason).and(draft) {
             Ok(draft) => rounds.push(VerifiedRound {
                 request,
@@ -281,12 +282,12 @@ fn check_package<'a>(
 fn build_packages<'a>(
     packages: Vec<Result<(&SignRequest, PackageDraft<'a>), DeclineReason>>,
 ) -> Vec<Result<RoundDraft<'a>, DeclineReason>> {
-    let inputs = packages.iter().flatten().map(|(_, draft)| {
+    let inputs = packages.iter().flatten().map(|(request, draft)| {
         RoundInput::for_signer(
             draft.key_share,
             &draft.builder.message,
             &draft.builder.participants,
-            &[],
+            &request.hints,
         )
     });
     let mut rounds = build_rounds(&Vec::from_iter(inputs)).into_iter();
