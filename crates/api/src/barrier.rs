@@ -78,13 +78,16 @@ impl ReadBarrier {
     /// due. No answer's correctness depends on this.
     pub fn is_lagging(self: &Arc<Self>) -> bool {
         let (mut progress, now) = (self.lock_progress(), Instant::now());
-        let Some(synchronized_at) = progress.synchronized_at else {
+        let synchronized_at = progress.synchronized_at;
+        // The boot gate opens after a barrier. So a gateway that has had no call was only idle, and
+        // its first calls, which another gateway's failure sends here, need no further round trips.
+        if synchronized_at.is_none() && !self.log.get_status().gate.is_open() {
             return true;
-        };
-        if let Some(probed_at) = progress.probed_at.filter(|at| *at > synchronized_at) {
+        }
+        if let Some(probed_at) = progress.probed_at.filter(|at| Some(*at) > synchronized_at) {
             return now - probed_at > MAX_LAG;
         }
-        if now - synchronized_at > MAX_LAG {
+        if synchronized_at.is_none_or(|at| now - at > MAX_LAG) {
             progress.probed_at = Some(now);
             let barrier = self.clone();
             // After a failure, calls wait for barriers and report the cause themselves.
@@ -181,6 +184,20 @@ mod tests {
         assert!(barrier.is_lagging());
         barrier.synchronize(Instant::now()).await.unwrap();
         assert!(!barrier.is_lagging());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn first_call_at_an_open_gateway_needs_no_barrier() {
+        let status = Status {
+            leader_index: Some(0),
+            gate: frostproof_replication::GateState::Open,
+            ..Status::default()
+        };
+        let log = Arc::new(PairingLog(Barrier::new(2), status));
+        let barrier = ReadBarrier::new(log.clone(), IsolationMonitor::start(log));
+        assert!(!barrier.is_lagging());
+        tokio::time::sleep(2 * MAX_LAG).await;
+        assert!(barrier.is_lagging());
     }
 
     #[tokio::test]
