@@ -100,6 +100,8 @@ pub struct Status {
     pub leading_term: Option<u64>,
     /// This replica is part of a majority that has no leader, and that can elect one.
     pub is_electing: bool,
+    /// While `leader_index` is `None` for a transfer that is going as planned: the next leader.
+    pub successor_index: Option<usize>,
     pub gate: GateState,
     /// A write to the log or to the state machine has been outstanding for seconds, or the disk is
     /// down to its reserve.

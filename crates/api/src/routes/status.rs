@@ -218,7 +218,10 @@ pub(super) async fn get_readiness(
     State(state): State<Arc<LocalState>>,
     State(log): State<Arc<dyn CommandLog>>,
 ) -> Result<impl IntoResponse, Problem> {
-    match describe_unreadiness(&log.get_status()).or_else(|| state.editions.get_load_failure()) {
+    let mut status = log.get_status();
+    // Clients that left during a transfer would only add the round trip to another gateway.
+    status.leader_index = status.leader_index.or(status.successor_index);
+    match describe_unreadiness(&status).or_else(|| state.editions.get_load_failure()) {
         None => Ok((log.get_route().map(build_route_headers), "ready\n")),
         Some(cause) => Err(Problem::from_unavailable(format!(
             "this gateway is not ready: {cause}"

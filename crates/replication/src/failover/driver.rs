@@ -231,6 +231,8 @@ impl FailoverDriver<'_> {
 
         status.term = compute_term(metrics);
         status.leader_index = has_leader.then_some(ballot.node_id as usize);
+        status.successor_index =
+            (monitor.get_successor(self.handle.get_now())).filter(|_| !has_leader);
         status.leading_term =
             (is_leader && has_leader && has_applied_own_entry && status.gate.is_open())
                 .then_some(status.term);

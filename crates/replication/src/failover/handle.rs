@@ -73,8 +73,10 @@ impl FailoverHandle {
         self.monitor.lock().get_peer_state(node_id)?.last_log_id
     }
 
-    pub fn handle_succession(&self) {
-        self.monitor.lock().handle_succession(self.get_now());
+    pub fn handle_succession(&self, successor_index: usize) {
+        self.monitor
+            .lock()
+            .handle_succession(self.get_now(), successor_index);
     }
 
     pub fn request_handover(&self, cause: HandoverCause) {

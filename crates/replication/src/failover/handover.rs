@@ -60,7 +60,6 @@ impl Handover {
     }
 
     pub fn record_resignation(&mut self, now: Duration, ballot: Ballot) {
-        self.record_handover(now);
         self.resignation = Some((ballot, now));
     }
 

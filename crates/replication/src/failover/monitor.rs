@@ -67,6 +67,8 @@ pub(super) struct ClusterMonitor {
     election: ElectionTimer,
     handover: Handover,
     handover_request: Option<HandoverCause>,
+    /// The successor of the last transfer, and the time by which it should lead.
+    succession: Option<(usize, Duration)>,
     delay: Option<Duration>,
     lowest_delay: Option<Duration>,
     /// Zero while no quorum is reachable.
@@ -102,6 +104,7 @@ impl ClusterMonitor {
             election: ElectionTimer::default(),
             handover: Handover::default(),
             handover_request: None,
+            succession: None,
             delay: None,
             lowest_delay: None,
             quorum_round_trip: Duration::ZERO,
@@ -142,7 +145,8 @@ impl ClusterMonitor {
     }
 
     /// The leader has named its successor, which it tells every voter.
-    pub fn handle_succession(&mut self, now: Duration) {
+    pub fn handle_succession(&mut self, now: Duration, successor_index: usize) {
+        self.succession = Some((successor_index, now + self.get_election_duration() * 2));
         self.handover.record_handover(now);
         self.placement.record_transfer(now, &self.list_candidates());
     }
@@ -444,7 +448,7 @@ impl ClusterMonitor {
             .filter(|cause| self.handover.is_allowed(now, *cause))
             .find_map(|cause| Some((self.select_successor(cause)?, cause)))?;
         self.handover.record_resignation(now, state.vote.ballot);
-        self.placement.record_transfer(now, &self.list_candidates());
+        self.handle_succession(now, successor);
         Some(Action::HandOver { successor, cause })
     }
 
@@ -585,6 +589,11 @@ impl ClusterMonitor {
 
     pub fn has_leader(&self) -> bool {
         self.state.is_some_and(|state| state.has_leader)
+    }
+
+    pub fn get_successor(&self, now: Duration) -> Option<usize> {
+        let (index, deadline) = self.succession?;
+        (now < deadline && (index == self.node_index || self.is_reachable(index))).then_some(index)
     }
 
     pub fn is_electing(&self, local: &LocalState) -> bool {

@@ -229,7 +229,9 @@ impl Cluster {
                     Some(Action::HandOver { successor, .. }) => {
                         self.transfer_count += 1;
                         for peer in (0..self.replicas.len()).filter(|peer| *peer != index) {
-                            self.replicas[peer].monitor.handle_succession(self.now);
+                            self.replicas[peer]
+                                .monitor
+                                .handle_succession(self.now, successor);
                         }
                         self.elect_leader(index, successor);
                     }

@@ -279,7 +279,7 @@ fn known_issue_leader_with_late_ticks_notices_no_loss() {
 #[should_panic(expected = "known issue: a stalled group waits for the backoff")]
 fn known_issue_stalled_group_waits_for_the_backoff_of_earlier_handovers() {
     let mut leader = Leader::start();
-    (0..6).for_each(|_| leader.monitor.handle_succession(leader.now));
+    (0..6).for_each(|_| leader.monitor.handle_succession(leader.now, 0));
     assert_eq!(leader.run_for(SECOND * 10), None);
     (leader.monitor).request_handover(HandoverCause::Requested(1, Normal));
     assert!(
@@ -351,7 +351,7 @@ fn successor_that_is_slow_from_the_start_keeps_the_leadership() {
     // The predecessor's.
     leader.follower_delays_us[0] = 100_000;
     leader.run_tick(1);
-    leader.monitor.handle_succession(leader.now);
+    leader.monitor.handle_succession(leader.now, 0);
     leader.follower_delays_us[0] = 0;
     leader.storage.write_age = SECOND / 10;
     assert_eq!(leader.run_for(SECOND * 60), None);
@@ -375,7 +375,7 @@ fn requests_are_ignored_for_longer_after_each_handover_of_a_series() {
         let mut leader = Leader::start();
         for _ in 0..handover_count {
             leader.run_for(interval);
-            leader.monitor.handle_succession(leader.now);
+            leader.monitor.handle_succession(leader.now, 0);
         }
         let started_at = leader.now;
         while leader.run_tick(1).is_none() {

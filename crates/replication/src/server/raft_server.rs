@@ -104,7 +104,7 @@ impl RaftServer {
                 node_id,
                 last_log_id,
             } => {
-                self.failover.handle_succession();
+                self.failover.handle_succession(node_id as usize);
                 let request =
                     TransferLeaderRequest::new(vote.into(), node_id, last_log_id.map(Into::into));
                 raft.handle_transfer_leader(request)

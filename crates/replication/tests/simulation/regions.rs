@@ -72,8 +72,17 @@ fn stopping_leader_transfers_within_its_region() {
     let (mut cluster, leader) = launch_regions(22);
     cluster.take_longest_wait(&[0]);
     cluster.stop_node(leader);
-    cluster.run_for(SECOND);
     let successor = 5 - leader;
+    for _ in 0..100 {
+        cluster.run_for(MILLISECOND * 10);
+        for status in [0, 2, 3, successor].map(|index| cluster.get_status(index)) {
+            let index = status.leader_index.or(status.successor_index);
+            assert!(
+                index == Some(leader) || index == Some(successor),
+                "{status:?}"
+            );
+        }
+    }
     assert!(cluster.get_status(successor).leading_term.is_some());
     let wait = cluster.take_longest_wait(&[successor]);
     assert!(wait < MILLISECOND * (120 + 90) + ROUNDING, "{wait:?}");
