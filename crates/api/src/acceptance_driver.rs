@@ -10,6 +10,7 @@ use std::{
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::Priority;
 use frostproof_replication::ProposalClass;
+use frostproof_store::pack_commands;
 use tokio::{
     sync::oneshot,
     time::{Instant, sleep},
@@ -233,16 +234,19 @@ impl AcceptanceDriver {
     async fn commit_proposal(self: Arc<Self>, proposal: Proposal) {
         let (driver, priority) = (self.clone(), proposal.get_priority());
         let job_class = JobClass::new(proposal.get_call_size(), priority);
-        let (proposal, commands) = self
+        let (proposal, command_count, commands) = self
             .jobs
             .run_computation(None, job_class, move || {
                 let proposal =
                     proposal.authorize_requests(&driver.authorizer, &driver.state.reader);
-                let commands = proposal
-                    .create_commands()
-                    .map(|command| command.encode())
-                    .collect();
-                (proposal, commands)
+                let mut commands =
+                    Vec::from_iter(proposal.create_commands().map(|command| command.encode()));
+                let command_count = commands.len();
+                // Replication paces its commits by the number of live commands.
+                if job_class != JobClass::SmallCall {
+                    commands = pack_commands(commands, driver.state.reader.get_command_version());
+                }
+                (proposal, command_count, commands)
             })
             .await;
         let class = match priority {
@@ -250,7 +254,10 @@ impl AcceptanceDriver {
             Priority::Backfill => ProposalClass::Backfill,
         };
         let started_at = Instant::now();
-        let result = self.proposer.propose_in_class(class, commands).await;
+        let result = self
+            .proposer
+            .propose_in_class(class, command_count, commands)
+            .await;
         let duration = started_at.elapsed();
         self.update_acceptor(|acceptor| acceptor.handle_commit(proposal, result, duration));
     }

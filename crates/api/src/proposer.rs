@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use frostproof_replication::ProposalClass;
-use frostproof_store::{Command, Response, TokenRecord};
+use frostproof_store::{Command, Response, TokenRecord, unpack_responses};
 use tokio::time::Instant;
 
 use crate::{
@@ -86,15 +86,17 @@ impl Proposer {
 
     /// Returns one response for each command.
     pub async fn propose_commands(&self, commands: Vec<Bytes>) -> Result<Vec<Response>, Problem> {
-        self.propose_in_class(ProposalClass::Live, commands).await
+        self.propose_in_class(ProposalClass::Live, commands.len(), commands)
+            .await
     }
 
+    /// `command_count` is that before `pack_commands`.
     pub async fn propose_in_class(
         &self,
         class: ProposalClass,
+        command_count: usize,
         commands: Vec<Bytes>,
     ) -> Result<Vec<Response>, Problem> {
-        let command_count = commands.len();
         if command_count == 0 {
             return Ok(Vec::new());
         }
@@ -102,13 +104,10 @@ impl Proposer {
         let isolation = self.isolation.get_token();
         let proposal = isolation.run_until_cancelled(proposal);
         let cause = match tokio::time::timeout(LOG_TIMEOUT, proposal).await {
-            Ok(Some(Ok(responses))) if responses.len() == command_count => {
-                return responses
-                    .iter()
-                    .map(|response| Ok(Response::decode(response)?))
-                    .collect();
-            }
-            Ok(Some(Ok(_))) => "the leader returned another number of responses".to_owned(),
+            Ok(Some(Ok(responses))) => match unpack_responses(&responses)? {
+                responses if responses.len() == command_count => return Ok(responses),
+                _ => "the leader returned another number of responses".to_owned(),
+            },
             Ok(Some(Err(error))) => error.to_string(),
             Ok(None) => ISOLATED_CAUSE.to_owned(),
             Err(_) => format!("no majority of gateways confirmed it within {LOG_TIMEOUT:?}"),

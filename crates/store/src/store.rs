@@ -13,6 +13,7 @@ use crate::{
     checkpoint::{Checkpoint, read_checkpoint},
     completeness::verify_sample,
     keys::Table,
+    packed_commands::{pack_responses, unpack_command},
     transaction::Transaction,
     working_set::WorkingSet,
 };
@@ -192,15 +193,19 @@ impl StateMachine for Store<DiskBackend> {
     }
 
     fn apply(&mut self, commands: &[Bytes], position: AppliedPosition) -> io::Result<Vec<Bytes>> {
-        let commands = commands
-            .iter()
-            .map(|command| borsh::from_slice(command))
-            .collect::<io::Result<_>>()?;
-        Ok(self
-            .apply_commands(commands, position)?
-            .iter()
-            .map(|response| response.encode())
-            .collect())
+        let mut unpacked = Vec::with_capacity(commands.len());
+        let counts = (commands.iter())
+            .map(|command| unpack_command(command, &mut unpacked))
+            .collect::<io::Result<Vec<_>>>()?;
+        let responses = self.apply_commands(unpacked, position)?;
+        let mut rest = &responses[..];
+        let take_responses = |count| {
+            pack_responses(
+                rest.split_off(..count)
+                    .expect("each command has a response"),
+            )
+        };
+        Ok(counts.into_iter().map(take_responses).collect())
     }
 
     fn can_store_history(&self) -> bool {

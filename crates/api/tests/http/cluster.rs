@@ -18,7 +18,8 @@ use frostproof_protocol::{
 };
 use frostproof_replication::{AppliedPosition, GateState, ProposalClass, Status};
 use frostproof_store::{
-    Command, MemoryBackend, Outcome, RequestResult, Response, Store, StoreReader,
+    Command, MemoryBackend, Outcome, RequestResult, Response, Store, StoreReader, pack_responses,
+    unpack_command,
 };
 use futures::future::BoxFuture;
 use prometheus_client::registry::Registry;
@@ -80,8 +81,17 @@ pub struct ModelReplica {
 }
 
 impl ModelReplica {
-    fn commit_command(&self, command: Bytes) -> Bytes {
-        let mut command: Command = borsh::from_slice(&command).unwrap();
+    fn commit_packed_command(&self, encoded: Bytes) -> Bytes {
+        let mut commands = Vec::new();
+        unpack_command(&encoded, &mut commands).unwrap();
+        pack_responses(&Vec::from_iter(
+            commands
+                .into_iter()
+                .map(|command| self.commit_command(command)),
+        ))
+    }
+
+    fn commit_command(&self, mut command: Command) -> Response {
         if self.omits_origin.load(Ordering::Relaxed)
             && let Command::Authorized { command: inner, .. } = &command
             && let Command::Accept { request, .. } = &**inner
@@ -106,7 +116,7 @@ impl ModelReplica {
         if self.is_duplicating.load(Ordering::Relaxed) {
             log.commit_command(command.clone());
         }
-        borsh::to_vec(&log.commit_command(command)).unwrap().into()
+        log.commit_command(command)
     }
 
     async fn reach_leader(&self) -> Result<(), LogError> {
@@ -139,7 +149,7 @@ impl CommandLog for ModelReplica {
             }
             Ok(commands
                 .into_iter()
-                .map(|command| self.commit_command(command))
+                .map(|command| self.commit_packed_command(command))
                 .collect())
         })
     }

@@ -443,7 +443,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             }
         }
         if let Some(term) = &mut self.term {
-            term.propose_queued_commands();
+            term.propose_queued_commands(self.inputs.reader.get_command_version());
         }
         output_count == MAX_OUTPUTS_PER_PASS
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use frostproof_flow::{Cost, ROUND_COST};
 use frostproof_protocol::wire::TrafficClass;
 use frostproof_replication::{LARGE_COMMAND_BYTES, MAX_COMMAND_BYTES, ProposalClass, Replica};
-use frostproof_store::Command;
+use frostproof_store::{Command, pack_commands};
 use tokio::task::JoinSet;
 
 use crate::{Gateway, Now, Verdict, Verification, handover::TransferGracePeriod};
@@ -73,7 +73,7 @@ impl Term {
     }
 
     /// Retries each proposal until it is committed or the term ends.
-    pub(super) fn propose_queued_commands(&mut self) {
+    pub(super) fn propose_queued_commands(&mut self, command_version: u32) {
         for (class, queue, max_bytes) in [
             (
                 ProposalClass::Live,
@@ -86,7 +86,10 @@ impl Term {
                 MAX_BACKFILL_PROPOSAL_BYTES,
             ),
         ] {
-            for commands in group_commands(mem::take(queue), max_bytes) {
+            for mut commands in group_commands(mem::take(queue), max_bytes) {
+                if class == ProposalClass::Backfill {
+                    commands = pack_commands(commands, command_version);
+                }
                 while self.proposals.try_join_next().is_some() {}
                 let replica = self.replica.clone();
                 (self.proposals)
