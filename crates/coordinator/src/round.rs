@@ -71,7 +71,7 @@ impl RoundInput {
         let (package, header) = builder.build(
             self.round_id,
             self.dispatch.request_id,
-            round.get_encoded_commitments(),
+            round.list_encoded_commitments(),
             round.get_challenge(),
         );
         PreparedRound {

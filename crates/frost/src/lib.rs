@@ -17,6 +17,7 @@ mod inversion;
 mod key_share;
 mod lagrange;
 mod nonce;
+mod participant;
 mod round;
 mod scalar;
 mod sha512;

@@ -83,7 +83,6 @@ impl Prefix {
 }
 
 /// Messages that wait to be hashed together.
-#[derive(Default)]
 pub struct HashBatch {
     padded_bytes: Vec<u8>,
     /// The state of each message, and the bytes that it still needs.
@@ -91,6 +90,13 @@ pub struct HashBatch {
 }
 
 impl HashBatch {
+    pub fn with_capacity(message_count: usize, block_count: usize) -> Self {
+        Self {
+            padded_bytes: Vec::with_capacity(block_count * BLOCK_BYTES),
+            messages: Vec::with_capacity(message_count),
+        }
+    }
+
     /// Adds the concatenation of `parts`.
     pub fn push(&mut self, parts: &[&[u8]]) {
         if parts.iter().any(|part| part.len() > MAX_COPIED_BYTES) {
@@ -119,9 +125,9 @@ impl HashBatch {
         self.messages.push((prefix.state, start..bytes.len()));
     }
 
-    /// Returns the digests, in the order of the messages.
-    pub fn finalize(self, backend: impl Arithmetic) -> Vec<[u8; 64]> {
-        let mut jobs: Vec<_> = (self.messages.into_iter())
+    /// Returns the digests, in the order of the messages, and empties the batch.
+    pub fn finalize(&mut self, backend: impl Arithmetic) -> Vec<[u8; 64]> {
+        let mut jobs: Vec<_> = (self.messages.drain(..))
             .map(|(state, range)| Job {
                 state,
                 blocks: self.padded_bytes[range].as_chunks().0,
@@ -133,7 +139,9 @@ impl HashBatch {
             digest.copy_from_slice(job.state.map(u64::to_be_bytes).as_flattened());
             digest
         };
-        jobs.iter().map(encode_state).collect()
+        let digests = jobs.iter().map(encode_state).collect();
+        self.padded_bytes.clear();
+        digests
     }
 }
 

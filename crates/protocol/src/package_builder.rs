@@ -40,7 +40,7 @@ impl PackageBuilder {
         self,
         round_id: RoundId,
         request_id: RequestId,
-        encoded_commitments: &[[[u8; 32]; 2]],
+        encoded_commitments: impl Iterator<Item = [[u8; 32]; 2]>,
         challenge: [u8; 32],
     ) -> (CommitmentPackage, RoundHeader) {
         let package = CommitmentPackage {
@@ -51,8 +51,8 @@ impl PackageBuilder {
             commitments: (self.participants.iter().zip(encoded_commitments))
                 .map(|((identifier, _), [hiding, binding])| PackageCommitment {
                     identifier: Identifier(*identifier),
-                    hiding: Point(*hiding),
-                    binding: Point(*binding),
+                    hiding: Point(hiding),
+                    binding: Point(binding),
                 })
                 .collect(),
             challenge: ScalarBytes(challenge),

@@ -100,9 +100,10 @@ pub trait Arithmetic: Copy {
 
     fn multiply_by_cofactor(self, points: &[Self::Point]) -> Vec<Self::Point>;
 
-    fn sum_points(self, point_lists: &[Vec<Self::Point>]) -> Vec<Self::Point>;
+    fn sum_points(self, point_lists: &[Vec<&Self::Point>]) -> Vec<Self::Point>;
 
-    fn sum_products(self, term_lists: &[Vec<(Scalar, Self::Point)>]) -> Vec<Self::Point>;
+    /// The points must be those of `decode_points` or `get_base_point`, which are affine.
+    fn sum_products(self, term_lists: &[Vec<(Scalar, &Self::Point)>]) -> Vec<Self::Point>;
 
     fn recover_commitments(self, equations: &[SchnorrEquation]) -> Vec<Self::Point>;
 
@@ -110,7 +111,7 @@ pub trait Arithmetic: Copy {
     fn compress_blocks(self, jobs: &mut [Job]);
 
     /// Returns whether the sum of the products has an order that divides the cofactor.
-    fn is_sum_small_order(self, terms: Vec<(Scalar, Self::Point)>) -> bool {
+    fn is_sum_small_order(self, terms: Vec<(Scalar, &Self::Point)>) -> bool {
         let sum = self.multiply_by_cofactor(&self.sum_products(&[terms]));
         self.encode_points(&sum)[0].encoding == ENCODED_IDENTITY
     }

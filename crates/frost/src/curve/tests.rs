@@ -147,7 +147,7 @@ compare_backends!(recover_commitments, 1_000);
 fn sum_points<A: Arithmetic>(backend: A, rng: &mut StdRng) -> Vec<[u8; 32]> {
     let points = generate_operands(backend, rng);
     let lists = generate_list(18, rng, |rng| {
-        generate_list(20, rng, |rng| *points.choose(rng).unwrap())
+        generate_list(20, rng, |rng| points.choose(rng).unwrap())
     });
     encode_points(backend, &backend.sum_points(&lists))
 }
@@ -157,7 +157,7 @@ fn sum_short_products<A: Arithmetic>(backend: A, rng: &mut StdRng) -> Vec<[u8; 3
     let points = generate_operands(backend, rng);
     let lists = generate_list(18, rng, |rng| {
         generate_list(20, rng, |rng| {
-            (generate_scalar(rng), *points.choose(rng).unwrap())
+            (generate_scalar(rng), points.choose(rng).unwrap())
         })
     });
     encode_points(backend, &backend.sum_products(&lists))
@@ -167,7 +167,7 @@ compare_backends!(sum_short_products, 300);
 fn sum_long_products<A: Arithmetic>(backend: A, rng: &mut StdRng) -> Vec<[u8; 32]> {
     let points = generate_operands(backend, rng);
     let terms = (0..MIN_BUCKET_TERM_COUNT - 2 + rng.random_range(0..20))
-        .map(|_| (generate_scalar(rng), *points.choose(rng).unwrap()))
+        .map(|_| (generate_scalar(rng), points.choose(rng).unwrap()))
         .collect();
     encode_points(backend, &backend.sum_products(&[terms]))
 }
@@ -179,7 +179,7 @@ fn hash_messages<A: Arithmetic>(backend: A, rng: &mut StdRng) -> Vec<[u8; 64]> {
         let max_length = *[130, 260, 700, 20_000].choose(rng).unwrap();
         generate_list(max_length, rng, |rng| rng.random::<u8>())
     });
-    let mut batch = HashBatch::default();
+    let mut batch = HashBatch::with_capacity(0, 0);
     for message in &messages {
         let (first, rest) = message.split_at(rng.random_range(0..=message.len()));
         let (second, third) = rest.split_at(rng.random_range(0..=rest.len()));

@@ -7,7 +7,7 @@ use curve25519_dalek::Scalar;
 use super::share_equation::{ShareEquation, verify_weighted_sum};
 use super::{Round, process_successes};
 use crate::curve::{HintedPoint, with_backend};
-use crate::scalar::decode_scalar;
+use crate::scalar::vartime_decode_scalar;
 use crate::signature::verify_equations;
 use crate::{Error, Result, SignatureVerifier, lagrange};
 
@@ -23,7 +23,7 @@ pub struct AggregationInput<'a> {
 
 impl AggregationInput<'_> {
     fn sum_shares(&self) -> Result<[u8; 64]> {
-        let (expected, actual) = (self.round.identifiers.len(), self.shares.len());
+        let (expected, actual) = (self.round.participants.len(), self.shares.len());
         if actual != expected {
             return Err(Error::ShareCountMismatch { expected, actual });
         }
@@ -33,7 +33,7 @@ impl AggregationInput<'_> {
         let response: Result<Scalar> = (self
             .shares
             .iter()
-            .map(|share| decode_scalar(share, "share")))
+            .map(|share| vartime_decode_scalar(share, "share")))
         .sum();
         let mut signature = [0; 64];
         signature[..32].copy_from_slice(&self.round.group_commitment);
@@ -68,19 +68,23 @@ impl Round {
     pub fn verify_share_sum(&self, entries: &[(usize, [u8; 32], [u8; 32])]) -> bool {
         if entries
             .iter()
-            .any(|entry| entry.0 >= self.identifiers.len())
+            .any(|entry| entry.0 >= self.participants.len())
         {
             return false;
         }
         let coefficients = lagrange::compute_coefficients(
-            entries.iter().map(|entry| (&self.identifiers[..], entry.0)),
+            entries
+                .iter()
+                .map(|entry| (&self.participants[..], entry.0)),
         );
         let equations: Result<Vec<_>> = (entries.iter().zip(coefficients))
             .map(|((index, verifying_share, share), coefficient)| {
                 Ok(ShareEquation {
-                    share: decode_scalar(share, "share")?,
-                    commitment: self.encoded_commitments[*index].map(HintedPoint::new),
-                    binding_factor: self.binding_factors[*index],
+                    share: vartime_decode_scalar(share, "share")?,
+                    commitment: self.participants[*index]
+                        .encoded_commitment
+                        .map(HintedPoint::new),
+                    binding_factor: self.participants[*index].binding_factor,
                     weighted_challenge: self.challenge * coefficient,
                     verifying_share: HintedPoint::new(*verifying_share),
                 })

@@ -1,13 +1,18 @@
 //! From commitment lists to binding factors, group commitments and challenges.
 
+use std::ops::Range;
+use std::rc::Rc;
+
 use curve25519_dalek::Scalar;
 
-use super::{Hint, MAX_PARTICIPANT_COUNT, OwnPoints, Round, process_successes};
+use super::{Hint, OwnPoints, Round, process_successes};
 use crate::commitment::decode_commitments;
 use crate::curve::{
     Arithmetic, ENCODED_IDENTITY, HintedPoint, MIN_BUCKET_TERM_COUNT, with_backend,
 };
-use crate::scalar::{decode_identifier, derive_weights};
+use crate::participant::create_participants;
+use crate::scalar::derive_weights;
+use crate::simd::LANE_COUNT;
 use crate::{Error, KeyShare, Result, WireCommitment, hash};
 
 /// The hints of the binding sum precede those of the wire points.
@@ -86,10 +91,7 @@ impl<'a> RoundInput<'a> {
         Ok(Round {
             own_points: own_points.transpose()?,
             group_key: *self.group_key,
-            identifiers: decode_identifiers(self.participants)?,
-            wire_commitments: self.participants.iter().map(|entry| entry.1).collect(),
-            encoded_commitments: Vec::with_capacity(self.participants.len()),
-            binding_factors: Vec::new(),
+            participants: create_participants(self.participants)?,
             group_commitment: [0; 32],
             challenge: Scalar::ZERO,
             message_digest: [0; 64],
@@ -103,88 +105,103 @@ impl<'a> RoundInput<'a> {
 struct Draft<'a, P> {
     input: &'a RoundInput<'a>,
     round: Round,
-    /// Sums of these are multiplied by the cofactor last, which also removes their torsion.
-    wire_points: &'a [[P; 2]],
+    /// The wire points of all rounds that were decoded together.
+    shared_points: Rc<Vec<P>>,
+    pair_indices: Range<usize>,
 }
 
-impl<P: Copy> Draft<'_, P> {
-    fn list_binding_terms(&self) -> impl Iterator<Item = (Scalar, P)> {
-        (self.round.binding_factors.iter().zip(self.wire_points))
-            .map(|(factor, pair)| (*factor, pair[1]))
+impl<P> Draft<'_, P> {
+    /// Sums of these are multiplied by the cofactor last, which also removes their torsion.
+    fn get_wire_points(&self) -> &[[P; 2]] {
+        &self.shared_points.as_chunks().0[self.pair_indices.clone()]
+    }
+
+    fn list_binding_terms(&self) -> impl Iterator<Item = (Scalar, &P)> {
+        (self.round.participants.iter().zip(self.get_wire_points()))
+            .map(|(entry, pair)| (entry.binding_factor, &pair[1]))
     }
 }
 
 /// Returns one round or error per input.
 pub fn build_rounds(inputs: &[RoundInput]) -> Vec<Result<Round>> {
-    let rounds = inputs.iter().map(|input| Ok((input, input.start_round()?)));
-    process_successes(rounds, |rounds| {
-        with_backend!(|backend| decode_rounds(backend, rounds))
+    with_backend!(|backend| {
+        // These chunks fill the lanes, and their buffers stay in the cache.
+        let mut drafts = Vec::with_capacity(inputs.len());
+        for inputs in inputs.chunks(LANE_COUNT) {
+            let rounds = inputs.iter().map(|input| Ok((input, input.start_round()?)));
+            drafts.extend(process_successes(rounds, |rounds| {
+                decode_rounds(backend, rounds)
+            }));
+        }
+        process_successes(drafts, |mut drafts| {
+            compute_group_commitments(backend, &mut drafts);
+            compute_challenges(backend, drafts)
+        })
     })
 }
 
-fn decode_rounds<A: Arithmetic>(
+fn decode_rounds<'a, A: Arithmetic>(
     backend: A,
-    rounds: Vec<(&RoundInput, Round)>,
-) -> Vec<Result<Round>> {
-    let mut wire_commitments = Vec::with_capacity(
-        rounds
-            .iter()
-            .map(|(input, _)| input.participants.len())
-            .sum(),
-    );
-    wire_commitments.extend(
-        rounds
-            .iter()
-            .flat_map(|(input, _)| input.list_wire_commitments()),
-    );
+    rounds: Vec<(&'a RoundInput<'a>, Round)>,
+) -> Vec<Result<Draft<'a, A::Point>>> {
+    let pair_count = rounds
+        .iter()
+        .map(|(_, round)| round.participants.len())
+        .sum();
+    let mut wire_commitments = Vec::with_capacity(pair_count);
+    for (input, _) in &rounds {
+        wire_commitments.extend(input.list_wire_commitments());
+    }
     let (points, commitments) = decode_commitments(backend, &mut wire_commitments);
-    let mut offset = 0;
-    let drafts = rounds.into_iter().map(|(input, mut round)| {
-        let range = offset..offset + input.participants.len();
-        offset = range.end;
-        for (index, commitment) in commitments[range.clone()].iter().enumerate() {
-            let commitment = (*commitment)?;
-            round
-                .encoded_commitments
-                .push(commitment.map(|point| point.encoding));
+    let (points, mut offset) = (Rc::new(points), 0);
+    let create_draft = |(input, mut round): (_, Round)| {
+        let pair_indices = offset..offset + round.participants.len();
+        offset = pair_indices.end;
+        for (index, commitment) in commitments[pair_indices.clone()].iter().enumerate() {
+            let [hiding, binding] = commitment.as_ref().map_err(|error| *error)?;
+            round.participants[index].encoded_commitment = [hiding.encoding, binding.encoding];
             if let Some(own) = round.own_points.as_mut().filter(|own| own.index == index) {
-                own.x_hints = commitment.map(|point| point.x_hint);
+                own.x_hints = [hiding.x_hint, binding.x_hint];
             }
         }
-        let wire_points = wire_commitments[range.clone()].as_flattened();
+        let wire_points = wire_commitments[pair_indices.clone()].as_flattened();
         if round.own_points.is_none() && wire_points[0].x_hint != HintedPoint::NO_HINT {
-            round
-                .hints
-                .reserve_exact(SUM_HINT_COUNT + wire_points.len());
-            round.hints.resize(SUM_HINT_COUNT, HintedPoint::NO_HINT);
-            round
-                .hints
-                .extend(wire_points.iter().map(|point| point.x_hint));
+            let x_hints = wire_points.iter().map(|point| point.x_hint);
+            round.hints = [HintedPoint::NO_HINT; SUM_HINT_COUNT]
+                .into_iter()
+                .chain(x_hints)
+                .collect();
         }
         Ok(Draft {
             input,
             round,
-            wire_points: &points.as_chunks().0[range],
+            shared_points: points.clone(),
+            pair_indices,
         })
-    });
-    process_successes(drafts, |mut drafts| {
-        compute_binding_factors(backend, &mut drafts);
-        compute_group_commitments(backend, &mut drafts);
-        compute_challenges(backend, drafts)
-    })
+    };
+    let mut drafts: Vec<_> = rounds.into_iter().map(create_draft).collect();
+    compute_binding_factors(backend, drafts.iter_mut().flatten().collect());
+    drafts
 }
 
-fn compute_binding_factors<A: Arithmetic>(backend: A, drafts: &mut [Draft<A::Point>]) {
+fn compute_binding_factors<A: Arithmetic>(backend: A, mut drafts: Vec<&mut Draft<A::Point>>) {
     let digests = hash::hash_messages(backend, drafts.iter().map(|draft| draft.input.message));
     for (draft, digest) in drafts.iter_mut().zip(digests) {
         draft.round.message_digest = digest;
     }
     let inputs: Vec<_> = (drafts.iter())
-        .map(|draft| draft.round.get_binding_input(&draft.round.identifiers))
+        .map(|draft| {
+            draft
+                .round
+                .get_binding_input(0..draft.round.participants.len())
+        })
         .collect();
-    let mut factors = hash::compute_binding_factors(backend, &inputs).into_iter();
-    for Draft { round, .. } in drafts {
-        round.binding_factors = factors.by_ref().take(round.identifiers.len()).collect();
+    let factors = hash::compute_binding_factors(backend, &inputs);
+    let participants = drafts
+        .into_iter()
+        .flat_map(|draft| &mut draft.round.participants);
+    for (participant, factor) in participants.zip(factors) {
+        participant.binding_factor = factor;
     }
 }
 
@@ -200,7 +217,7 @@ fn verify_claimed_binding_sums<A: Arithmetic>(
         .unzip();
     let term_count = indices
         .iter()
-        .map(|index| drafts[*index].wire_points.len() + 1)
+        .map(|index| drafts[*index].pair_indices.len() + 1)
         .sum();
     if term_count < MIN_BUCKET_TERM_COUNT {
         return verified_sums;
@@ -210,14 +227,16 @@ fn verify_claimed_binding_sums<A: Arithmetic>(
     // One binding factor is a hash of everything that the true sum depends on.
     let transcript = (indices.iter().zip(&claims)).flat_map(|(index, claim)| {
         [
-            drafts[*index].round.binding_factors[0].as_bytes(),
+            drafts[*index].round.participants[0]
+                .binding_factor
+                .as_bytes(),
             &claim.encoding,
         ]
     });
     let mut terms = Vec::with_capacity(term_count);
     for ((index, sum), weight) in indices.iter().zip(&sums).zip(derive_weights(transcript)) {
         let negated_weight = -weight;
-        terms.push((weight, *sum));
+        terms.push((weight, sum));
         terms.extend(
             (drafts[*index].list_binding_terms())
                 .map(|(factor, point)| (negated_weight * factor, point)),
@@ -249,16 +268,18 @@ fn compute_group_commitments<A: Arithmetic>(backend: A, drafts: &mut [Draft<A::P
         term_lists.push(terms);
         term_lists.extend(own_terms);
     }
-    let mut binding_sums = backend.sum_products(&term_lists).into_iter();
-    let mut take_sum = || binding_sums.next().expect("each list has a sum");
+    let computed_sums = backend.sum_products(&term_lists);
+    let mut computed_sums = computed_sums.iter();
+    let mut take_sum = || computed_sums.next().expect("each list has a sum");
 
     let (mut point_lists, mut hinted_sums) = (Vec::with_capacity(drafts.len() + 1), Vec::new());
-    for (draft, verified_sum) in drafts.iter().zip(verified_sums) {
-        let binding_sum = verified_sum.unwrap_or_else(&mut take_sum);
-        let own_points = get_split_index(&draft.round)
-            .map(|index| vec![draft.wire_points[index][0], take_sum()]);
-        let hiding_points = draft.wire_points.iter().map(|pair| pair[0]);
+    for (draft, verified_sum) in drafts.iter().zip(&verified_sums) {
+        let binding_sum = verified_sum.as_ref().unwrap_or_else(&mut take_sum);
+        let wire_points = draft.get_wire_points();
+        let own_points =
+            get_split_index(&draft.round).map(|index| vec![&wire_points[index][0], take_sum()]);
         let own_binding_term = own_points.as_ref().map(|points| points[1]);
+        let hiding_points = wire_points.iter().map(|pair| &pair[0]);
         point_lists.push(
             hiding_points
                 .chain([binding_sum])
@@ -267,7 +288,7 @@ fn compute_group_commitments<A: Arithmetic>(backend: A, drafts: &mut [Draft<A::P
         );
         point_lists.extend(own_points);
         if !draft.round.hints.is_empty() {
-            hinted_sums.push(binding_sum);
+            hinted_sums.push(*binding_sum);
         }
     }
     let mut points = backend.multiply_by_cofactor(&backend.sum_points(&point_lists));
@@ -312,26 +333,6 @@ fn compute_challenges<A: Arithmetic>(
     drafts.into_iter().zip(digests).map(finish_round).collect()
 }
 
-fn decode_identifiers<T>(participants: &[([u8; 32], T)]) -> Result<Vec<Scalar>> {
-    let count = participants.len();
-    if !(1..=MAX_PARTICIPANT_COUNT).contains(&count) {
-        return Err(Error::InvalidParticipantCount { count });
-    }
-    let mut identifiers = Vec::with_capacity(count);
-    for (identifier, _) in participants {
-        identifiers.push(decode_identifier(identifier)?);
-    }
-    for (previous_index, pair) in participants.windows(2).enumerate() {
-        // Scalars are little-endian.
-        if pair[0].0.iter().rev().ge(pair[1].0.iter().rev()) {
-            return Err(Error::UnsortedIdentifiers {
-                index: previous_index + 1,
-            });
-        }
-    }
-    Ok(identifiers)
-}
-
 #[cfg(test)]
 mod tests {
     use curve25519_dalek::constants::EIGHT_TORSION;
@@ -349,7 +350,7 @@ mod tests {
         let cases = Vec::from_iter(nonces.iter().enumerate().map(|(index, nonce)| {
             let participants = [(Scalar::ONE.to_bytes(), nonce.get_commitment())];
             let round = Round::from_wire(&[9; 32], b"", &participants).unwrap();
-            let sum = round.binding_factors[0] * decode(participants[0].1[1]);
+            let sum = round.participants[0].binding_factor * decode(participants[0].1[1]);
             let claim = sum + errors.get(index).unwrap_or(&EdwardsPoint::identity());
             (participants, round, [claim.compress().0])
         }));
@@ -358,19 +359,13 @@ mod tests {
             ..RoundInput::new(&[9; 32], b"", participants)
         }));
         let is_accepted = with_backend!(|backend| {
-            let mut wire_commitments =
-                Vec::from_iter(inputs.iter().flat_map(RoundInput::list_wire_commitments));
-            let (points, _) = decode_commitments(backend, &mut wire_commitments);
+            let rounds = inputs
+                .iter()
+                .map(|input| (input, input.start_round().unwrap()));
             let drafts = Vec::from_iter(
-                (inputs
-                    .iter()
-                    .zip(&cases)
-                    .zip(points.as_chunks().0.chunks(1)))
-                .map(|((input, case), wire_points)| Draft {
-                    input,
-                    round: case.1.clone(),
-                    wire_points,
-                }),
+                decode_rounds(backend, rounds.collect())
+                    .into_iter()
+                    .flatten(),
             );
             (verify_claimed_binding_sums(backend, &drafts).iter()).any(Option::is_some)
         });

@@ -7,6 +7,7 @@ use rand::{SeedableRng, rngs::StdRng};
 
 use super::{OwnPoints, Round, ShareInput, sign_rounds};
 use crate::curve::Key;
+use crate::participant::Participant;
 use crate::{Error, KeyShare, Nonce, NonceGenerator, Result, get_backend_name};
 
 const OWN_INDEX: usize = 1;
@@ -42,10 +43,7 @@ fn flip_bit(bytes: &mut [u8], bit_index: usize) {
 fn flip_stored_bit(round: &mut Round, mut bit_index: usize) -> Option<&'static str> {
     let Round {
         group_key,
-        identifiers,
-        wire_commitments,
-        encoded_commitments,
-        binding_factors,
+        participants,
         group_commitment,
         challenge,
         message_digest,
@@ -64,25 +62,28 @@ fn flip_stored_bit(round: &mut Round, mut bit_index: usize) -> Option<&'static s
         return Some("own_points.index");
     }
     bit_index -= 8;
-    for (name, scalars) in [
-        ("challenge", std::slice::from_mut(challenge)),
-        ("binding_factors", binding_factors),
-        ("identifiers", identifiers),
-    ] {
-        if let Some(scalar) = scalars.get_mut(bit_index / 256) {
-            let mut bytes = scalar.to_bytes();
-            flip_bit(&mut bytes, bit_index % 256);
-            *scalar = Scalar::from_bytes_mod_order(bytes);
-            return Some(name);
-        }
-        bit_index -= 256 * scalars.len();
+    let (mut scalars, mut fields) = (vec![("challenge", challenge)], Vec::<(_, &mut [u8])>::new());
+    for participant in participants {
+        let Participant {
+            identifier,
+            wire_commitment,
+            encoded_commitment,
+            binding_factor,
+        } = participant;
+        scalars.push(("binding_factor", binding_factor));
+        fields.push(("identifier", identifier));
+        fields.push(("wire_commitment", wire_commitment.as_flattened_mut()));
+        fields.push(("encoded_commitment", encoded_commitment.as_flattened_mut()));
     }
-    let [wire_bytes, encoded_bytes] = [wire_commitments, encoded_commitments]
-        .map(|list| list.as_flattened_mut().as_flattened_mut());
-    for (name, bytes) in [
-        ("wire_commitments", wire_bytes),
-        ("encoded_commitments", encoded_bytes),
-        ("group_key", group_key),
+    if let Some((name, scalar)) = scalars.get_mut(bit_index / 256) {
+        let mut bytes = scalar.to_bytes();
+        flip_bit(&mut bytes, bit_index % 256);
+        **scalar = Scalar::from_bytes_mod_order(bytes);
+        return Some(name);
+    }
+    bit_index -= 256 * scalars.len();
+    fields.extend([
+        ("group_key", group_key.as_mut_slice()),
         ("group_commitment", group_commitment),
         ("message_digest", message_digest),
         ("challenge_digest", challenge_digest),
@@ -91,7 +92,8 @@ fn flip_stored_bit(round: &mut Round, mut bit_index: usize) -> Option<&'static s
             "own_points.commitment_share",
             commitment_share.as_mut_slice().as_flattened_mut(),
         ),
-    ] {
+    ]);
+    for (name, bytes) in fields {
         if bit_index < 8 * bytes.len() {
             flip_bit(bytes, bit_index);
             return Some(name);
@@ -221,7 +223,7 @@ fn point_corrupted_during_decoding_yields_no_share() {
         commitment[offset][31] ^= 0x80;
         let participants = [(key_share.get_identifier(), commitment)];
         let mut round = Round::from_wire_for_signer(&key_share, b"", &participants).unwrap();
-        round.wire_commitments[0] = generate_own_nonce().get_commitment();
+        round.participants[0].wire_commitment = generate_own_nonce().get_commitment();
         assert_eq!(
             sign_round(&round, generate_own_nonce(), &key_share),
             INVALID_SHARE

@@ -8,7 +8,7 @@ use curve25519_dalek::Scalar;
 use super::share_equation::{ShareEquation, verify_weighted_sum};
 use super::{Round, process_successes};
 use crate::curve::{Arithmetic, HintedPoint, Key, SchnorrEquation, with_backend};
-use crate::scalar::{decode_scalar, derive_weights};
+use crate::scalar::{derive_weights, vartime_decode_scalar};
 use crate::{Error, Result, hash, lagrange};
 
 /// One input of `check_shares`.
@@ -35,7 +35,7 @@ pub(super) fn check_shares(shares: &[CheckedShare]) -> Vec<Result<()>> {
     let shares = shares.iter().map(|share| {
         let index = share.round.find_participant(&share.identifier)?;
         let is_valid =
-            lagrange::verify_coefficient(&share.round.identifiers, index, &share.coefficient);
+            lagrange::verify_coefficient(&share.round.participants, index, &share.coefficient);
         require(is_valid, "Lagrange coefficient").map(|()| (share, index))
     });
     process_successes(shares, |shares| {
@@ -54,17 +54,14 @@ fn check_binding_factors(
     shares: Vec<IndexedShare>,
 ) -> Vec<Result<IndexedShare>> {
     let inputs: Vec<_> = (shares.iter())
-        .map(|(share, index)| {
-            share
-                .round
-                .get_binding_input(&share.round.identifiers[*index..=*index])
-        })
+        .map(|(share, index)| share.round.get_binding_input(*index..index + 1))
         .collect();
     (hash::compute_binding_factors(backend, &inputs)
         .iter()
         .zip(shares))
     .map(|(factor, (share, index))| {
-        let is_valid = factor.as_bytes() == share.round.binding_factors[index].as_bytes();
+        let is_valid =
+            factor.as_bytes() == share.round.participants[index].binding_factor.as_bytes();
         require(is_valid, "binding factor").map(|()| (share, index))
     })
     .collect()
@@ -77,7 +74,7 @@ fn check_equations(backend: impl Arithmetic, shares: &[IndexedShare]) -> Vec<Res
     let (mut schnorr_equations, mut expected_commitments) = (Vec::new(), Vec::new());
     let (mut share_equations, mut summed_indices) = (Vec::new(), Vec::new());
     for (share_index, &(checked, index)) in shares.iter().enumerate() {
-        let Ok(share) = decode_scalar(&checked.share, "share") else {
+        let Ok(share) = vartime_decode_scalar(&checked.share, "share") else {
             continue;
         };
         let round = checked.round;
@@ -97,10 +94,10 @@ fn check_equations(backend: impl Arithmetic, shares: &[IndexedShare]) -> Vec<Res
             share_equations.push(ShareEquation {
                 share,
                 commitment: [0, 1].map(|offset| HintedPoint {
-                    encoding: round.encoded_commitments[index][offset],
+                    encoding: round.participants[index].encoded_commitment[offset],
                     x_hint: x_hints[offset],
                 }),
-                binding_factor: round.binding_factors[index],
+                binding_factor: round.participants[index].binding_factor,
                 weighted_challenge,
                 verifying_share: checked.verifying_share.get_point(backend),
             });

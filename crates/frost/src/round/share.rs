@@ -79,7 +79,7 @@ fn compute_shares(inputs: Vec<ShareInput>) -> Vec<Result<ComputedShare>> {
         let index = input
             .round
             .find_participant(&input.key_share.get_identifier())?;
-        if input.round.wire_commitments[index] != input.nonce.get_commitment() {
+        if input.round.participants[index].wire_commitment != input.nonce.get_commitment() {
             return Err(Error::CommitmentMismatch { index });
         }
         Ok((input, index))
@@ -88,7 +88,7 @@ fn compute_shares(inputs: Vec<ShareInput>) -> Vec<Result<ComputedShare>> {
         let coefficients = lagrange::compute_coefficients(
             inputs
                 .iter()
-                .map(|(input, index)| (&input.round.identifiers[..], *index)),
+                .map(|(input, index)| (&input.round.participants[..], *index)),
         );
         (inputs.into_iter().zip(coefficients))
             .map(
@@ -105,7 +105,7 @@ fn compute_shares(inputs: Vec<ShareInput>) -> Vec<Result<ComputedShare>> {
                 )| {
                     let [hiding_nonce, binding_nonce] = &**nonce.scalars;
                     let share = hiding_nonce
-                        + binding_nonce * round.binding_factors[index]
+                        + binding_nonce * round.participants[index].binding_factor
                         + coefficient * round.challenge * **key_share.secret_share;
                     Ok(ComputedShare {
                         round,

@@ -45,6 +45,7 @@ pub(super) fn verify_weighted_sum(
         factors[key_index] += weight * equation.weighted_challenge;
     }
     let (points, verdicts) = backend.decode_points(&mut points);
-    let terms = (factors.into_iter().zip(points)).chain([(-share_sum, backend.get_base_point())]);
+    let base_point = backend.get_base_point();
+    let terms = (factors.into_iter().zip(&points)).chain([(-share_sum, &base_point)]);
     !verdicts.contains(&false) && backend.is_sum_small_order(terms.collect())
 }

@@ -74,7 +74,7 @@ fn assert_equal_to_single_rounds(cases: &[Case], rounds: Vec<Result<Round>>) {
     let get_outputs = |round: Round| {
         (
             round.get_challenge(),
-            round.get_encoded_commitments().to_vec(),
+            round.list_encoded_commitments().collect::<Vec<_>>(),
         )
     };
     assert_eq!(rounds.len(), cases.len());

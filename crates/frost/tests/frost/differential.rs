@@ -94,11 +94,12 @@ fn compare_round(threshold: usize, participant_count: usize, message: &[u8], see
     let round = Round::from_wire(&set.group_key, message, &list).unwrap();
     assert_eq!(round.get_challenge(), signer_round.get_challenge());
     assert_eq!(
-        round.get_encoded_commitments(),
-        signer_round.get_encoded_commitments()
+        round.list_encoded_commitments().collect::<Vec<_>>(),
+        signer_round.list_encoded_commitments().collect::<Vec<_>>()
     );
     for (actual, expected) in round
-        .get_encoded_commitments()
+        .list_encoded_commitments()
+        .collect::<Vec<_>>()
         .iter()
         .zip(package.signing_commitments().values())
     {

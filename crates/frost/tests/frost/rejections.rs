@@ -86,8 +86,8 @@ fn torsion_component_does_not_change_the_round() {
         .0;
     let actual = Round::from_wire(&set.group_key, b"", &list).unwrap();
     assert_eq!(
-        actual.get_encoded_commitments(),
-        expected.get_encoded_commitments()
+        actual.list_encoded_commitments().collect::<Vec<_>>(),
+        expected.list_encoded_commitments().collect::<Vec<_>>()
     );
     assert_eq!(actual.get_challenge(), expected.get_challenge());
 }

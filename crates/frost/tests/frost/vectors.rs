@@ -73,7 +73,10 @@ fn check_frost_vector(name: &str, group_key_field: &str) {
     for (index, (nonce, key_share)) in signers.into_iter().enumerate() {
         let expected = ["hiding_nonce_commitment", "binding_nonce_commitment"]
             .map(|field| decode_array(&outputs[index][field]));
-        assert_eq!(round.get_encoded_commitments()[index], expected);
+        assert_eq!(
+            round.list_encoded_commitments().collect::<Vec<_>>()[index],
+            expected
+        );
         shares.push(round.sign(nonce, &key_share).unwrap());
         assert_eq!(
             shares[index],

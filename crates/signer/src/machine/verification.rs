@@ -298,7 +298,7 @@ fn build_packages<'a>(
         let (package, body) = draft.builder.build(
             request.round_id,
             request.request_id,
-            round.get_encoded_commitments(),
+            round.list_encoded_commitments(),
             round.get_challenge(),
         );
         Ok(RoundDraft {

@@ -20,7 +20,6 @@ pub type Limbs = [u64; 5];
 ///
 /// Invariant: the limbs are those of `Reduced` values.
 #[derive(Clone, Copy, Debug)]
-#[repr(align(32))]
 pub struct Coordinates([Half; 5]);
 
 pub const ZERO: Limbs = [0; 5];

@@ -3,6 +3,7 @@
 //! journal/arithmetic.md and journal/batch-arithmetic.md give the layouts that were considered and
 //! the gain of each part.
 
+mod buckets;
 mod chain;
 mod comb;
 mod encoding;
@@ -57,7 +58,7 @@ impl<C: Cpu> Arithmetic for C {
         output
     }
 
-    fn sum_points(self, point_lists: &[Vec<Point>]) -> Vec<Point> {
+    fn sum_points(self, point_lists: &[Vec<&Point>]) -> Vec<Point> {
         let mut output = Vec::with_capacity(point_lists.len());
         for lists in point_lists.chunks(LANE_COUNT) {
             let group_size = compute_group_size(lists.len());
@@ -69,7 +70,7 @@ impl<C: Cpu> Arithmetic for C {
                 };
                 Points::load(
                     self,
-                    array::from_fn(|lane| get_point(lane).unwrap_or(&IDENTITY)),
+                    array::from_fn(|lane| get_point(lane).copied().unwrap_or(&IDENTITY)),
                 )
             };
             let mut sums = load_points(0);
@@ -82,7 +83,7 @@ impl<C: Cpu> Arithmetic for C {
         output
     }
 
-    fn sum_products(self, term_lists: &[Vec<(Scalar, Point)>]) -> Vec<Point> {
+    fn sum_products(self, term_lists: &[Vec<(Scalar, &Point)>]) -> Vec<Point> {
         multiscalar::sum_products(self, term_lists)
     }
 

@@ -56,6 +56,7 @@ pub type TableDigits = Digits<DIGIT_BITS>;
 
 /// Row `i` holds `i` times each of eight points.
 #[derive(Clone)]
+#[repr(align(32))]
 pub struct Multiples([[Addend; LANE_COUNT]; TableDigits::MAX_MAGNITUDE + 1]);
 
 impl Multiples {

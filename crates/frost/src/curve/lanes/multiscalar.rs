@@ -8,16 +8,17 @@ use std::array;
 
 use curve25519_dalek::Scalar;
 
+use super::buckets::sum_with_buckets;
 use super::chain::PointPair;
-use super::multiples::{Accumulator, Digits, Multiples, TableDigits};
+use super::multiples::{Accumulator, Multiples, TableDigits};
 use super::points::{Addend, Addends, IDENTITY, IDENTITY_ADDEND, Point, Points};
 use crate::curve::MIN_BUCKET_TERM_COUNT;
-use crate::simd::{Cpu, LANE_COUNT, Mask};
+use crate::simd::{Cpu, LANE_COUNT};
 
-type Term = (Scalar, Point);
+pub type Term<'a> = (Scalar, &'a Point);
 
 /// For each digit position, least significant first, the sum of the digits times their points.
-type PositionSums = Vec<[Addend; LANE_COUNT]>;
+pub type PositionSums = Vec<[Addend; LANE_COUNT]>;
 
 /// Up to this many sums, chains of pairs are faster than one chain with a sum in each lane.
 pub const MAX_PAIRED_SUM_COUNT: usize = 4;
@@ -49,7 +50,7 @@ fn sum_with_tables<C: Cpu>(
     term_lists: &[Vec<Term>],
     tables: &mut Vec<Multiples>,
 ) -> Vec<PositionSums> {
-    let mut points = term_lists.iter().flatten().map(|term| &term.1);
+    let mut points = term_lists.iter().flatten().map(|term| term.1);
     let table_count = term_lists
         .iter()
         .map(Vec::len)
@@ -91,54 +92,6 @@ fn sum_with_tables<C: Cpu>(
         output
     };
     term_lists.iter().map(sum_list).collect()
-}
-
-/// Pippenger's method with 8-bit digits: each lane sorts the points into buckets by its digit.
-fn sum_with_buckets<C: Cpu>(cpu: C, terms: &[Term]) -> PositionSums {
-    type BucketDigits = Digits<8>;
-    let digits: Vec<_> = terms
-        .iter()
-        .map(|term| BucketDigits::new(&term.0))
-        .collect();
-    let mut addends = vec![[IDENTITY_ADDEND; LANE_COUNT]; terms.len().div_ceil(LANE_COUNT)];
-    for (terms, addends) in terms.chunks(LANE_COUNT).zip(&mut addends) {
-        let lanes = array::from_fn(|lane| terms.get(lane).map_or(&IDENTITY, |term| &term.1));
-        Points::load(cpu, lanes).compute_addends().store(addends);
-    }
-    let mut output = vec![[IDENTITY_ADDEND; LANE_COUNT]; BucketDigits::COUNT / LANE_COUNT];
-    // Bucket 0 collects the points of zero digits, and is never read.
-    let mut buckets: [_; LANE_COUNT] = array::from_fn(|_| Vec::new());
-    for (vector_index, output) in output.iter_mut().enumerate() {
-        for buckets in &mut buckets {
-            buckets.clear();
-            buckets.resize(BucketDigits::MAX_MAGNITUDE + 1, IDENTITY);
-        }
-        for (digits, addend) in digits.iter().zip(addends.as_flattened()) {
-            if digits.is_zero_vector(vector_index) {
-                continue;
-            }
-            let (mut lane, mut negative) = (0, 0);
-            let selected = buckets.each_mut().map(|buckets| {
-                let (magnitude, is_negative) = digits.get_digit(vector_index * LANE_COUNT + lane);
-                negative |= Mask::from(is_negative) << lane;
-                lane += 1;
-                &mut buckets[magnitude]
-            });
-            let mut sums = Points::load(cpu, selected.each_ref().map(|bucket| &**bucket));
-            sums.add(&Addends::splat(cpu, addend), negative);
-            sums.store(selected);
-        }
-        // Bucket i is a part of i suffix sums.
-        let mut suffix_sums = Points::load(cpu, [&IDENTITY; LANE_COUNT]);
-        let mut sums = suffix_sums;
-        for magnitude in (1..=BucketDigits::MAX_MAGNITUDE).rev() {
-            let lanes = buckets.each_ref().map(|buckets| &buckets[magnitude]);
-            suffix_sums.add(&Points::load(cpu, lanes).compute_addends(), 0);
-            sums.add(&suffix_sums.compute_addends(), 0);
-        }
-        sums.compute_addends().store(output);
-    }
-    output
 }
 
 /// Lists the addends of each position, most significant first, after the number of doublings that

@@ -8,7 +8,7 @@ use std::array;
 use super::field::{
     Coordinates, INVERSE_D, NEGATIVE_INVERSE_D, ONE, Reduced, TWO, TWO_D, Wide, ZERO,
 };
-use crate::simd::{Cpu, LANE_COUNT, Mask};
+use crate::simd::{Cpu, LANE_COUNT, Mask, map_indices};
 
 /// (X, Y, Z, T) with x = X/Z, y = Y/Z and xy = T/Z.
 pub type Point = Coordinates;
@@ -94,15 +94,47 @@ impl<C: Cpu> Points<C> {
                 let [x, y, z, t] = self.0;
                 let a = &(y - x).reduce() * &addends.0[0].blend(negative, addends.0[1]);
                 let b = &(y + x).reduce() * &addends.0[1].blend(negative, addends.0[0]);
-                let (e, h) = ((b - a).reduce(), (b + a).reduce());
                 let d = &z.reduce() * &addends.0[2];
                 let c = &t.reduce() * &addends.0[3];
-                self.0[3].set_product(&e, &h);
-                let (f, g) = ((d - c).reduce(), (d + c).reduce());
-                let (f, g) = (f.blend(negative, g), g.blend(negative, f));
-                self.0[0].set_product(&e, &f);
-                self.0[1].set_product(&g, &h);
-                self.0[2].set_product(&f, &g);
+                self.finish_addition([a, b, c, d], negative);
+            },
+        );
+    }
+
+    /// The second half of the addition formula. In the lanes of `negative`, `c` has the wrong sign.
+    #[inline(always)]
+    fn finish_addition(&mut self, [a, b, c, d]: [Wide<C>; 4], negative: Mask) {
+        let (e, h) = ((b - a).reduce(), (b + a).reduce());
+        let (f, g) = ((d - c).reduce(), (d + c).reduce());
+        let (f, g) = (f.blend(negative, g), g.blend(negative, f));
+        self.0[0].set_product(&e, &f);
+        self.0[1].set_product(&g, &h);
+        self.0[2].set_product(&f, &g);
+        self.0[3].set_product(&e, &h);
+    }
+
+    /// Adds `addend`, whose point has Z = 1, to each of `lanes`, or subtracts it in those of `negative`.
+    /// `self` is a buffer.
+    pub fn add_in_place(
+        &mut self,
+        lanes: [&mut Point; LANE_COUNT],
+        addend: &Addend,
+        negative: Mask,
+    ) {
+        let cpu = self.get_cpu();
+        cpu.run(
+            #[inline(always)]
+            || {
+                let [x, y, z, t] = &Coordinates::load_lanes(
+                    cpu,
+                    map_indices!([0, 1, 2, 3, 4, 5, 6, 7], |lane| &*lanes[lane]),
+                );
+                let [difference, sum, _, scaled_t] = &addend.splat(cpu);
+                let a = &(y.widen() - x.widen()).reduce() * &difference.blend(negative, *sum);
+                let b = &(y.widen() + x.widen()).reduce() * &sum.blend(negative, *difference);
+                self.finish_addition([a, b, t * scaled_t, z.widen() + z.widen()], negative);
+                let sums = map_indices!([0, 1, 2, 3], |index| self.0[index].reduce());
+                Coordinates::store_lanes(&sums, lanes);
             },
         );
     }
@@ -154,13 +186,6 @@ impl<C: Cpu> Addends<C> {
         cpu.run(
             #[inline(always)]
             || Self(Coordinates::load_lanes(cpu, lanes)),
-        )
-    }
-
-    pub fn splat(cpu: C, addend: &Addend) -> Self {
-        cpu.run(
-            #[inline(always)]
-            || Self(addend.splat(cpu)),
         )
     }
 
