@@ -223,6 +223,14 @@ tests:
     promql_expr_test: [{expr: ALERTS, eval_time: 40m, exp_samples: []}]
   - interval: 1m
     input_series:
+      - {series: 'frostproof_gateway_archive_failures_total{instance="a"}', values: 0+1x40}
+    alert_rule_test: [{eval_time: 20m, alertname: FrostproofArchiveBacklog}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FrostproofArchiveBacklog",alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'frostproof_gateway_damaged_values{instance="a"}', values: 0x40 1x40}
     alert_rule_test: [{eval_time: 40m, alertname: FrostproofDamagedValues}]
     promql_expr_test:

@@ -75,12 +75,19 @@ groups:
           summary: "{{ $labels.instance }} rejects new requests for lack of disk space"
           description: "Grow the file system, or set a period with frostproof retention."
       - alert: FrostproofDamagedValues
-        expr: frostproof_gateway_damaged_values > 0
+        expr: frostproof_gateway_damaged_values > 0 or frostproof_gateway_damaged_segment_files > 0
         for: 10m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} stores damaged requests that no peer has supplied"
-          description: "Connect a gateway that has them, or restore a backup. A read of one stops this gateway."
+          description: "Connect a gateway that has them, or run `frostproof gateway repair` with a backup."
+      - alert: FrostproofArchiveBacklog
+        expr: increase(frostproof_gateway_archive_failures_total[10m]) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its object store"
+          description: "Its log names the cause. Segments collect on its disk meanwhile."
       - alert: FrostproofRequestsRejected
         expr: sum(rate(frostproof_http_rejected_requests_total{status=~"429|503"}[5m])) > 0
         for: 10m

@@ -35,6 +35,9 @@ use crate::{
     request_body::NewRequest,
 };
 
+/// A look-up outlives its calls, so a slow object store must not make them queue without bound.
+const MAX_ARCHIVE_WAIT: Duration = Duration::from_secs(10);
+
 /// Backfill waits for admission as long as its call waits for results, within these bounds. The
 /// first paces a client that does not wait, and the second limits how long a stuck group holds memory.
 const MIN_ADMISSION_WAIT: Duration = Duration::from_secs(2);
@@ -285,9 +288,30 @@ impl AcceptanceDriver {
         let driver = self.clone();
         let job = move || {
             let reader = barrier.map(|()| driver.state.reader.clone());
-            let result = look_up.run(reader, &driver.state.get_manifest());
+            let mut result = look_up.run(reader, &driver.state.get_manifest());
+            let archive_look_up = result.take_archive_look_up();
+            driver.update_acceptor(|acceptor| acceptor.handle_look_up(result));
+            archive_look_up
+        };
+        let Some(look_up) = self.jobs.run_read(job).await else {
+            return;
+        };
+        let (driver, deadline) = (self.clone(), Instant::now() + MAX_ARCHIVE_WAIT);
+        let job = move || {
+            let (local_reader, archive_reader) = (
+                &driver.state.reader,
+                driver.state.reader.with_archive_access(),
+            );
+            let get_reader = || {
+                if Instant::now() < deadline {
+                    &archive_reader
+                } else {
+                    local_reader
+                }
+            };
+            let result = look_up.run(get_reader, &driver.state.get_manifest());
             driver.update_acceptor(|acceptor| acceptor.handle_look_up(result));
         };
-        self.jobs.run_read(job).await;
+        self.jobs.run_archive_read(job).await;
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::response::{IntoResponse, Response};
 use frostproof_protocol::{Hash, Priority};
+use frostproof_store::StoreReader;
 
 use crate::{
     call_memory::CallMemory,
@@ -11,6 +12,9 @@ use crate::{
     limits::CallSize,
     problem::Problem,
 };
+
+/// These threads mostly wait for the network.
+const ARCHIVE_THREAD_COUNT: usize = 8;
 
 /// Where a computation runs.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,6 +43,8 @@ pub(crate) struct Jobs {
     backfill_queue: Arc<JobQueue>,
     read_queue: Arc<JobQueue>,
     list_queue: Arc<JobQueue>,
+    /// So that a slow object store delays no other read.
+    archive_queue: Arc<JobQueue>,
     memory: Arc<CallMemory>,
 }
 
@@ -53,6 +59,7 @@ impl Jobs {
             backfill_queue: JobQueue::new(thread_count.div_ceil(4)),
             read_queue: JobQueue::new(2 * thread_count),
             list_queue: JobQueue::new(max_job_count),
+            archive_queue: JobQueue::new(ARCHIVE_THREAD_COUNT),
             memory,
         })
     }
@@ -68,6 +75,14 @@ impl Jobs {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         self.read_queue.run_job(None, work).await
+    }
+
+    /// Runs `work`, which may wait for the object store.
+    pub async fn run_archive_read<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.archive_queue.run_job(None, work).await
     }
 
     /// Runs `work` on this thread for a small call, and in a fair queue for a large one.
@@ -95,14 +110,45 @@ impl Jobs {
             .await
     }
 
-    /// Builds a response from one record, which may be large.
+    /// Builds a response from many requests, which may be archived.
+    pub async fn build_request_list<T: IntoResponse>(
+        &self,
+        token_hash: Hash,
+        reader: &StoreReader,
+        work: impl Fn(&StoreReader) -> Result<T, Problem> + Send + Sync + 'static,
+    ) -> Result<Response, Problem> {
+        (self.build_from_requests(&self.list_queue, token_hash, reader, work)).await
+    }
+
+    /// Builds a response from one request, which may be large or archived.
     pub async fn build_large_response<T: IntoResponse>(
         &self,
         token_hash: Hash,
-        work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
+        reader: &StoreReader,
+        work: impl Fn(&StoreReader) -> Result<T, Problem> + Send + Sync + 'static,
     ) -> Result<Response, Problem> {
-        self.build_response(&self.computation_queue, token_hash, work)
-            .await
+        (self.build_from_requests(&self.computation_queue, token_hash, reader, work)).await
+    }
+
+    /// Repeats `work` in the archive's queue if it needs the object store.
+    async fn build_from_requests<T: IntoResponse>(
+        &self,
+        queue: &Arc<JobQueue>,
+        token_hash: Hash,
+        reader: &StoreReader,
+        work: impl Fn(&StoreReader) -> Result<T, Problem> + Send + Sync + 'static,
+    ) -> Result<Response, Problem> {
+        let work = Arc::new(work);
+        let build_with = |queue, reader: StoreReader| {
+            let work = work.clone();
+            self.build_response(queue, token_hash, move || work(&reader))
+        };
+        match build_with(queue, reader.clone()).await {
+            Err(problem) if problem.needs_archive => {
+                build_with(&self.archive_queue, reader.with_archive_access()).await
+            }
+            result => result,
+        }
     }
 
     /// The response is encoded and charged before the next job of `queue` starts.

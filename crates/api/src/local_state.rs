@@ -109,8 +109,7 @@ impl LocalState {
         instant: Instant,
         is_visible: impl Fn(&Name) -> bool,
     ) -> Result<Option<RequestStatus>, Problem> {
-        let is_visible = |stored: &RequestStatus| is_visible(&stored.header.group);
-        let stored = self.read_request(id).await?.filter(is_visible);
+        let stored = self.read_request(id, &is_visible).await?;
         // A finished request is immutable, but retention frees an id that is derived from a key.
         if (stored.as_ref()).is_some_and(|stored| {
             stored.outcome.is_some() && stored.header.idempotency_key.is_none()
@@ -118,12 +117,38 @@ impl LocalState {
             return Ok(stored);
         }
         self.barrier.synchronize(instant).await?;
-        Ok(self.read_request(id).await?.filter(is_visible))
+        self.read_request(id, is_visible).await
     }
 
-    /// Returns the request as this gateway has applied it.
-    pub async fn read_request(&self, id: RequestId) -> io::Result<Option<RequestStatus>> {
+    /// Returns the request as this gateway has applied it, if `is_visible` accepts its group.
+    pub async fn read_request(
+        &self,
+        id: RequestId,
+        is_visible: impl Fn(&Name) -> bool,
+    ) -> Result<Option<RequestStatus>, Problem> {
         let reader = self.reader.clone();
-        self.jobs.run_read(move || reader.get_request(&id)).await
+        let read_locally = move || match reader.get_request(&id) {
+            Ok(stored) => Ok(stored.map(|stored| (stored.header.group.clone(), Ok(stored)))),
+            // An error must not reveal another group's request either.
+            Err(error) => io::Result::Ok(
+                (reader.get_request_summary(&id)?).map(|summary| (summary.group, Err(error))),
+            ),
+        };
+        let Some((_, result)) =
+            (self.jobs.run_read(read_locally).await?).filter(|(group, _)| is_visible(group))
+        else {
+            return Ok(None);
+        };
+        match result.map_err(Problem::from) {
+            Err(problem) if problem.needs_archive => {
+                let reader = self.reader.with_archive_access();
+                let stored = self
+                    .jobs
+                    .run_archive_read(move || reader.get_request(&id))
+                    .await?;
+                Ok(stored.filter(|stored| is_visible(&stored.header.group)))
+            }
+            result => result.map(Some),
+        }
     }
 }

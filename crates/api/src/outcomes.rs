@@ -151,12 +151,27 @@ impl OutcomeWaiter {
         &self,
         headers: Vec<RequestHeader>,
     ) -> Vec<io::Result<Option<RequestStatus>>> {
-        let reader = self.state.reader.clone();
-        let read_request = move |header: RequestHeader| {
-            Ok((reader.get_request(&header.id)?).filter(|stored| stored.header == header))
+        let read_all = |reader: frostproof_store::StoreReader, headers: &[RequestHeader]| {
+            let read_request = |header: &RequestHeader| {
+                Ok((reader.get_request(&header.id)?).filter(|stored| stored.header == *header))
+            };
+            Vec::<io::Result<_>>::from_iter(headers.iter().map(read_request))
         };
-        (self.jobs)
-            .run_read(|| headers.into_iter().map(read_request).collect())
+        let reader = self.state.reader.clone();
+        let (statuses, headers) = self
+            .jobs
+            .run_read(move || (read_all(reader, &headers), headers))
+            .await;
+        if !(statuses.iter()).any(|status| {
+            status
+                .as_ref()
+                .is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+        }) {
+            return statuses;
+        }
+        let reader = self.state.reader.with_archive_access();
+        self.jobs
+            .run_archive_read(move || read_all(reader, &headers))
             .await
     }
 

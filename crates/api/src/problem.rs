@@ -98,6 +98,9 @@ pub struct Problem {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     retry_after_seconds: Option<u32>,
+    /// The read can succeed with a reader that waits for the object store.
+    #[serde(skip)]
+    pub(crate) needs_archive: bool,
 }
 
 impl Problem {
@@ -115,6 +118,7 @@ impl Problem {
             detail: abbreviate_message(detail),
             retryable,
             retry_after_seconds: retryable.then_some(RETRY_AFTER_SECONDS),
+            needs_archive: false,
         }
     }
 
@@ -153,8 +157,20 @@ impl Problem {
 
 impl From<io::Error> for Problem {
     fn from(error: io::Error) -> Self {
-        tracing::error!(%error, "cannot read the store");
-        Self::new(ErrorCode::Unavailable, "this gateway cannot read its store")
+        let segment_error = (error.get_ref())
+            .and_then(|cause| cause.downcast_ref::<frostproof_store::SegmentError>());
+        let needs_archive = segment_error.is_some() && error.kind() == io::ErrorKind::WouldBlock;
+        if !needs_archive {
+            tracing::error!(%error, "cannot read the store");
+        }
+        let detail = match segment_error {
+            Some(error) => format!("the request is stored, but {}", error.describe_for_client()),
+            None => "this gateway cannot read its store".to_owned(),
+        };
+        Self {
+            needs_archive,
+            ..Self::from_unavailable(detail)
+        }
     }
 }
 

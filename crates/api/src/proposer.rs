@@ -75,7 +75,7 @@ impl Proposer {
                 request_id,
                 outcome,
             } => {
-                let stored = self.state.read_request(*request_id).await?;
+                let stored = self.state.read_request(*request_id, |_| true).await?;
                 Ok(stored.and_then(|stored| stored.outcome).as_ref() == Some(outcome))
             }
             _ => Err(Problem::from_unavailable(

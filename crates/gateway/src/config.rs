@@ -11,6 +11,8 @@ use frostproof_api::HttpOptions;
 use frostproof_node::{LogConfig, deserialize_path, load_config, resolve_path};
 use serde::{Deserialize, Serialize};
 
+use crate::ArchiveConfig;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -37,6 +39,8 @@ pub struct Config {
     pub retention_days: Option<NonZeroU32>,
     /// This gateway leads unless requests would wait less under another by more than this.
     pub leader_preference_ms: Option<u16>,
+    /// Without it, all segments stay in `data_dir`.
+    pub archive: Option<ArchiveConfig>,
     #[serde(default)]
     pub log: LogConfig,
     #[serde(default)]
@@ -56,6 +60,9 @@ impl Config {
             *setting = resolve_path(path, setting);
         }
         config.http.resolve_paths(path);
+        if let Some(archive) = &mut config.archive {
+            archive.resolve_paths(path);
+        }
         Ok(config)
     }
 }

@@ -4,6 +4,7 @@
 //! [`Gateway`] is the synchronous state machine; [`run`] is its driver.
 
 mod announcements;
+mod archive_config;
 mod blame;
 mod config;
 mod context;
@@ -21,6 +22,7 @@ mod timekeeper;
 mod verification;
 mod witnesses;
 
+pub use archive_config::ArchiveConfig;
 pub use config::Config;
 pub use context::{Now, Output};
 pub use dispatch::StalledGroup;
@@ -28,11 +30,13 @@ pub use document::Document;
 #[cfg(feature = "bulk-load")]
 pub use driver::import_commands;
 pub use driver::{
-    BackupSummary, declare_lost, initialize, initialize_with_token, recover_admin_token,
-    restore_backup, restore_source, run, skip_witnesses, write_backup,
+    BackupOptions, BackupReport, RepairReport, declare_lost, initialize, initialize_with_token,
+    recover_admin_token, repair_segments, restore_backup, restore_source, run, skip_witnesses,
+    write_backup, write_backup_with,
 };
 pub use editions::{Edition, check_successor};
 pub use frostproof_node::{Hooks, NoHooks};
+pub use frostproof_store::BackupSummary;
 pub use gateway::Gateway;
 pub use handover::{REACHABILITY_INTERVAL, Reachability};
 pub use metrics::Metrics;

@@ -9,12 +9,12 @@ use frostproof_store::{Command, LocalRunningTime};
 use crate::context::Context;
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
-/// Other commits wait while a deletion is applied, so deletions are small, and their rate of at most
-/// 42,000 requests each second is below what the store can apply (journal/time-in-the-log.md).
-const PRUNE_BATCH_SIZE: u64 = 128;
+/// Other commits wait while a deletion is applied, so deletions are small, and their rate is below what
+/// the store can apply (journal/time-in-the-log.md). A request in a segment costs a twentieth of this kind.
+const INDEXED_PRUNE_BATCH_SIZE: u64 = 128;
 const PRUNE_INTERVAL: Duration = Duration::from_millis(3);
-/// Requests whose deletion is proposed and not applied. It sustains that rate with commits of 30 ms.
-const PRUNE_WINDOW_SIZE: u64 = 12 * PRUNE_BATCH_SIZE;
+/// Deletions that are proposed and not applied. With commits of 140 ms, that is 85,000 requests each second.
+const PRUNE_WINDOW_BATCH_COUNT: u64 = 12;
 
 #[derive(Default)]
 pub(crate) struct Timekeeper {
@@ -128,9 +128,13 @@ impl Pruning {
         let earliest_time = context.now.monotonic + PRUNE_INTERVAL / 3;
         self.next_proposal_at = (self.next_proposal_at + PRUNE_INTERVAL).max(earliest_time);
         let pruned_count = context.reader.get_totals().pruned_count;
-        if self.proposed_end_sequence < pruned_count + PRUNE_WINDOW_SIZE {
+        let batch_size = match context.reader.get_indexed_sequences().is_empty() {
+            true => frostproof_store::MAX_PRUNE_COUNT,
+            false => INDEXED_PRUNE_BATCH_SIZE,
+        };
+        if self.proposed_end_sequence < pruned_count + PRUNE_WINDOW_BATCH_COUNT * batch_size {
             let start_sequence = self.proposed_end_sequence.max(pruned_count);
-            self.proposed_end_sequence = self.end_sequence.min(start_sequence + PRUNE_BATCH_SIZE);
+            self.proposed_end_sequence = self.end_sequence.min(start_sequence + batch_size);
             context.propose(Command::PruneExpired {
                 end_sequence: self.proposed_end_sequence,
                 policy_revision: self.policy_revision,

@@ -19,7 +19,9 @@ use crate::blocking::run_blocking;
 use crate::history::History;
 use crate::membership::Membership;
 use crate::stall_timer::StallTimer;
-use crate::state_machine::{AppliedPosition, SnapshotSink, SnapshotSource, StateMachine};
+use crate::state_machine::{
+    AppliedPosition, SnapshotSink, SnapshotSource, StateMachine, ValueStore,
+};
 use crate::types::{ClusterIdentity, Entry, LogId, Payload, TypeConfig};
 
 const METADATA_VERSION: u8 = 1;
@@ -53,6 +55,16 @@ impl AppliedMembership {
             }
             Self::Membership(log_id, membership) => Some((*log_id, membership.clone())),
         }
+    }
+}
+
+impl AppliedPosition {
+    /// Returns the random number that tells this cluster from one that was restored from it, or `None`
+    /// if no replica has written the metadata.
+    pub fn get_incarnation(&self) -> Option<u128> {
+        let (version, identity) =
+            <(u8, ClusterIdentity)>::deserialize(&mut &self.metadata[..]).ok()?;
+        (version == METADATA_VERSION).then_some(identity.incarnation)
     }
 }
 
@@ -174,6 +186,7 @@ struct SharedApplier {
     can_store_history: AtomicBool,
     /// The newest state that is known to be durable.
     persisted: Mutex<Option<AppliedState>>,
+    values: Option<Arc<dyn ValueStore>>,
     apply_timer: StallTimer,
 }
 
@@ -188,6 +201,7 @@ impl Applier {
             history: Mutex::new(machine.load_history()?),
             last_change_index: AtomicU64::default(),
             can_store_history: machine.can_store_history().into(),
+            values: machine.create_value_store(),
             machine: Mutex::new(Box::new(machine)),
             persisted: Mutex::default(),
             apply_timer: StallTimer::default(),
@@ -204,6 +218,10 @@ impl Applier {
 
     pub fn read_history<T>(&self, read: impl FnOnce(&History) -> T) -> T {
         read(&self.0.history.lock())
+    }
+
+    pub fn get_value_store(&self) -> Option<Arc<dyn ValueStore>> {
+        self.0.values.clone()
     }
 
     pub fn get_last_change_index(&self) -> u64 {

@@ -47,6 +47,7 @@ mod revocation;
 mod revoked_keys;
 mod rpc;
 mod server;
+mod snapshot_parts;
 mod snapshot_space;
 mod snapshot_transfer;
 mod stall_timer;
@@ -70,7 +71,9 @@ pub use proposal_queue::ProposalClass;
 pub use replica::Replica;
 pub use restore::{has_complete_log, restore};
 pub use rpc::messages::FEATURE_VERSION;
-pub use state_machine::{AppliedPosition, SnapshotSink, SnapshotSource, StateMachine};
+pub use state_machine::{
+    AppliedPosition, MissingPart, SnapshotSink, SnapshotSource, StateMachine, ValueStore,
+};
 pub use status::{GateState, Status};
 pub use storage::initialize;
 pub use types::{LARGE_COMMAND_BYTES, MAX_COMMAND_BYTES};

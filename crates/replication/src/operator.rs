@@ -13,6 +13,7 @@ use crate::ReplicaSettings;
 use crate::error::CallError;
 use crate::history::HISTORY_VERSION;
 use crate::rpc::{OperatorRequest, PeerConnection, PeerDialer, Request, Response};
+use crate::snapshot_parts::read_value;
 use crate::snapshot_transfer::forward_chunks;
 
 #[derive(Debug, thiserror::Error)]
@@ -99,6 +100,17 @@ impl OperatorClient {
             tokio::join!(write_chunks, forward_chunks(&self.0, sender, || Ok(())));
         write_result.map_err(CallError::from).and(read_result)?;
         Ok(state.log_id.index)
+    }
+
+    /// Calls the replica's [`ValueStore::read_value`](crate::ValueStore::read_value).
+    pub async fn read_value(&self, key: Bytes) -> Result<Option<Bytes>, OperatorError> {
+        Ok(read_value(&self.0, key).await?)
+    }
+
+    /// Calls the replica's [`ValueStore::repair_value`](crate::ValueStore::repair_value).
+    pub async fn repair_value(&self, key: Bytes, value: Bytes) -> Result<(), OperatorError> {
+        self.send_request(OperatorRequest::RepairValue { key, value })
+            .await
     }
 
     async fn send_request(&self, request: OperatorRequest) -> Result<(), OperatorError> {

@@ -245,10 +245,13 @@ impl Replica {
             .unwrap_or_else(|_| Err(ReadBarrierError(STOPPED_CAUSE.to_owned())))
     }
 
-    /// Returns the first result of [`SnapshotSource::read_value`](crate::SnapshotSource::read_value)
-    /// that a connected member supplies.
-    pub async fn fetch_value(&self, key: Bytes) -> Option<Bytes> {
-        crate::repair::fetch_value(&*self.peers.upgrade()?, key, self.request_timeout).await
+    /// Replaces a damaged value of the [`ValueStore`](crate::ValueStore) with a peer's. Returns false if
+    /// no connected member has an intact one.
+    pub async fn repair_value(&self, key: Bytes) -> bool {
+        let Some((storage, peers)) = self.storage.upgrade().zip(self.peers.upgrade()) else {
+            return false;
+        };
+        crate::repair::repair_from_peers(&storage.applier, &peers, key).await
     }
 
     /// Replaces `config.revoked_keys`. A leader with a stolen key thus cannot prevent its removal.

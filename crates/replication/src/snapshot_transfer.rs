@@ -16,6 +16,7 @@ use crate::blocking::run_blocking;
 use crate::error::{CallError, CopyError};
 use crate::peer_table::PeerTable;
 use crate::rpc::{PeerClient, PeerConnection, PeerDialer, Request, Response};
+use crate::snapshot_parts::copy_parts;
 use crate::state_machine::{SnapshotSink, SnapshotSource};
 use crate::storage::Storage;
 use crate::types::{LogId, Vote};
@@ -99,19 +100,53 @@ pub(crate) async fn download_snapshot(
     dialer: &PeerDialer,
     source: &PeerClient,
 ) -> Result<(AppliedState, Box<dyn SnapshotSink>), CopyError> {
-    let result = download_state(storage, dialer, source).await;
-    if result.is_err() {
-        storage.log_pins.requested.send_replace(None);
+    storage.check_snapshot_space()?;
+    let peer = &source.name;
+    tracing::info!(peer, "downloading a snapshot");
+    let result = download_state_and_parts(storage, dialer, source).await;
+    match &result {
+        Ok((state, _)) => tracing::info!(peer, index = state.log_id.index, "downloaded a snapshot"),
+        Err(_) => drop(storage.log_pins.requested.send_replace(None)),
     }
     result
 }
 
-async fn download_state(
+/// While much is missing, it pins nothing and afterwards takes a newer state, which is cheaper than
+/// the entries since. So the peers' logs do not grow with the size of the history.
+async fn download_state_and_parts(
     storage: &Storage,
     dialer: &PeerDialer,
     source: &PeerClient,
 ) -> Result<(AppliedState, Box<dyn SnapshotSink>), CopyError> {
-    storage.check_snapshot_space()?;
+    loop {
+        let (state, state_bytes, sink) = download_state(storage, dialer, source).await?;
+        let (sink, parts) =
+            run_blocking(move || sink.list_missing_parts().map(|parts| (sink, parts))).await?;
+        let missing_bytes: u64 = parts.iter().map(|part| part.size_bytes).sum();
+        tracing::info!(
+            state_bytes,
+            part_count = parts.len(),
+            missing_bytes,
+            "received the state"
+        );
+        let is_last_round = missing_bytes <= state_bytes.max(storage.max_log_bytes);
+        if !is_last_round {
+            storage.log_pins.requested.send_replace(None);
+        }
+        let sink = Arc::new(sink);
+        copy_parts(storage, dialer, source, &sink, parts).await?;
+        if is_last_round {
+            return Ok((state, Arc::into_inner(sink).expect("each part is stored")));
+        }
+    }
+}
+
+/// Returns the length of the stream too.
+async fn download_state(
+    storage: &Storage,
+    dialer: &PeerDialer,
+    source: &PeerClient,
+) -> Result<(AppliedState, u64, Box<dyn SnapshotSink>), CopyError> {
     let client = source.connect_again(dialer);
     client.wait_for_link(dialer.options.handshake_timeout).await;
     let Response::SnapshotOpened(state) = client.call(Request::OpenSnapshot).await? else {
@@ -120,8 +155,6 @@ async fn download_state(
     if Some(state.identity) != storage.log.lock_index().metadata.identity {
         return Err(CallError::Failed("the snapshot belongs to another cluster".to_owned()).into());
     }
-    let peer = &source.name;
-    tracing::info!(peer, index = state.log_id.index, "downloading a snapshot");
     (storage.log_pins.requested).send_replace(Some(state.log_id.index + 1));
 
     let applier = storage.applier.clone();
@@ -149,9 +182,7 @@ async fn download_state(
     if is_disk_full {
         storage.record_snapshot_shortage()?;
     }
-    let (length, sink) = (transfer_result?, sink_result?);
-    tracing::info!(peer, length, "downloaded a snapshot");
-    Ok((state, sink))
+    Ok((state, transfer_result?, sink_result?))
 }
 
 fn is_stream_error(error: &io::Error) -> bool {

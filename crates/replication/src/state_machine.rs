@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -60,6 +61,11 @@ pub trait StateMachine: Send + 'static {
         None
     }
 
+    /// Called once. The default is for a state that repairs nothing, and whose snapshots have no parts.
+    fn create_value_store(&self) -> Option<Arc<dyn ValueStore>> {
+        None
+    }
+
     /// Returns a view of the current state in constant time.
     fn create_snapshot(&mut self) -> io::Result<Self::Snapshot>;
 
@@ -78,6 +84,34 @@ pub trait SnapshotSink: Any + Send + Sync {
     /// Stores the output of [`SnapshotSource::write_to`]. Called once. An error of `reader`, or of
     /// kind `InvalidData` or `UnexpectedEof`, only ends the transfer. Any other stops the replica.
     fn read_from(&mut self, reader: &mut dyn Read) -> io::Result<()>;
+
+    /// Returns what the received state names and this replica lacks. The sink is filled once each is stored.
+    fn list_missing_parts(&self) -> io::Result<Vec<MissingPart>> {
+        Ok(Vec::new())
+    }
+
+    /// Stores a part durably, where the next sink finds it too. An error of kind `InvalidData` rejects
+    /// `value`. Any other stops the replica.
+    fn store_part(&self, _key: &[u8], _value: Bytes) -> io::Result<()> {
+        unreachable!("`list_missing_parts` returns none");
+    }
+}
+
+/// An immutable value that a snapshot names, and that is copied by itself.
+pub struct MissingPart {
+    /// For the source's [`ValueStore`]. The first whose value is accepted suffices.
+    pub keys: Vec<Bytes>,
+    /// About the size of the first value, or more.
+    pub size_bytes: u64,
+}
+
+/// The values of a state that never change, and are the same on every replica. Both methods may block.
+pub trait ValueStore: Send + Sync {
+    /// Returns `None` if this replica cannot supply the value.
+    fn read_value(&self, key: &[u8]) -> io::Result<Option<Bytes>>;
+
+    /// Replaces a damaged value durably.
+    fn repair_value(&self, key: &[u8], value: Bytes) -> io::Result<()>;
 }
 
 /// For a state that fits in memory.
@@ -91,12 +125,6 @@ impl SnapshotSink for Vec<u8> {
 pub trait SnapshotSource: Send + Sync + 'static {
     /// Fsyncs the applied state up to this view. Called before the log is purged.
     fn persist(&self) -> io::Result<()>;
-
-    /// Returns a value that never changes, for a peer whose copy is damaged. The default is for a
-    /// state that repairs nothing.
-    fn read_value(&self, _key: &[u8]) -> io::Result<Option<Bytes>> {
-        Ok(None)
-    }
 
     /// Streams the view, including its [`AppliedPosition`]. Called only when a peer needs it.
     fn write_to(&self, writer: &mut dyn Write) -> io::Result<()>;

@@ -146,6 +146,7 @@ pub(crate) struct Storage {
     /// Raft has been asked to purge the entries below this index.
     pub purge_end_index: AtomicU64,
     pub log_pins: LogPins,
+    pub max_log_bytes: u64,
     directory: PathBuf,
     reserved_bytes: u64,
     snapshot_space: SnapshotSpace,
@@ -199,6 +200,7 @@ impl Storage {
             gate,
             purge_end_index: AtomicU64::default(),
             log_pins: LogPins::default(),
+            max_log_bytes: config.settings.max_log_bytes,
             directory: config.data_dir.clone(),
             reserved_bytes: config.settings.reserved_disk_bytes,
             snapshot_space: SnapshotSpace::default(),

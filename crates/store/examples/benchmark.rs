@@ -2,9 +2,10 @@
 //! of its log. Reports the time to open a store, the time in `fdatasync`, `apply` and look-ups, and
 //! each thread's CPU time, reads and written bytes. Linux only.
 //!
-//! Arguments: DIRECTORY REPLICA_COUNT STORED_REQUEST_COUNT REQUESTS_PER_S DURATION_S
+//! Arguments: DIRECTORY REPLICA_COUNT STORED_REQUEST_COUNT REQUESTS_PER_S DURATION_S COMMAND_VERSION
 //!
-//! The stores stay in DIRECTORY. A later run continues them, and ignores STORED_REQUEST_COUNT.
+//! The stores stay in DIRECTORY. A later run continues them, and ignores STORED_REQUEST_COUNT and
+//! COMMAND_VERSION. Requests go to segments at version 4, and to the indexed tables at version 3.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -33,8 +34,6 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 const GROUP_COUNT: f64 = 4000.0;
 const STORED_PAYLOAD_BYTES: usize = 300;
-/// One stored request in this many takes the write path, which fills the upper levels.
-const WRITE_PATH_DIVISOR: u64 = 25;
 const BATCH_INTERVAL: Duration = Duration::from_millis(2);
 /// A request finishes this many batches after its submission.
 const SIGNING_BATCH_COUNT: usize = 10;
@@ -70,8 +69,18 @@ fn main() -> Result<(), Box<dyn Error>> {
         return Err("missing DIRECTORY".into());
     };
     let numbers: Vec<u64> = (numbers.iter().map(|text| text.parse())).collect::<Result<_, _>>()?;
-    let [replica_count, stored_count, rate, duration_s] = numbers[..] else {
-        return Err("expected REPLICA_COUNT STORED_REQUEST_COUNT REQUESTS_PER_S DURATION_S".into());
+    let [
+        replica_count,
+        stored_count,
+        rate,
+        duration_s,
+        command_version,
+    ] = numbers[..]
+    else {
+        return Err(
+            "expected REPLICA_COUNT STORED_REQUEST_COUNT REQUESTS_PER_S DURATION_S COMMAND_VERSION"
+                .into(),
+        );
     };
     let barrier = Arc::new(Barrier::new(replica_count as usize + 1));
     let replicas: Vec<_> = (0..replica_count)
@@ -82,7 +91,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             );
             let builder = thread::Builder::new().name("apply".to_owned());
             builder.spawn(move || {
-                let mut store = open_store(&path, stored_count).expect("cannot open the store");
+                let mut store = open_store(&path, stored_count, command_version as u32)
+                    .expect("cannot open the store");
                 thread::sleep(SETTLING_TIME);
                 barrier.wait();
                 let mut samples =
@@ -129,9 +139,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-fn open_store(directory: &Path, stored_count: u64) -> io::Result<Store> {
+fn open_store(directory: &Path, stored_count: u64, command_version: u32) -> io::Result<Store> {
     if !fs::exists(directory)? {
-        fill_store(directory, stored_count)?;
+        fill_store(directory, stored_count, command_version)?;
     }
     let started_at = Instant::now();
     let mut store = Store::open(directory)?;
@@ -159,13 +169,15 @@ fn add_token(store: &mut Store) -> io::Result<()> {
     apply_batch(store, &[Command::AddToken(record).encode()])
 }
 
-fn fill_store(directory: &Path, stored_count: u64) -> io::Result<()> {
+fn fill_store(directory: &Path, stored_count: u64, command_version: u32) -> io::Result<()> {
     let mut store = Store::open(directory)?;
     let create_stored = |sequence| create_request(sequence, Some(STORED_PAYLOAD_BYTES));
-    let bulk_count = stored_count - stored_count / WRITE_PATH_DIVISOR;
-    store.load_finished_requests(bulk_count, create_stored)?;
+    apply_batch(
+        &mut store,
+        &[Command::RaiseCommandVersion(command_version).encode()],
+    )?;
     add_token(&mut store)?;
-    for start in (bulk_count..stored_count).step_by(200) {
+    for start in (0..stored_count).step_by(200) {
         let commands: Vec<_> = (start..stored_count.min(start + 200))
             .flat_map(|sequence| encode_commands(create_stored(sequence)))
             .collect();

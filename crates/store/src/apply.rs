@@ -14,12 +14,14 @@ use crate::{
     checkpoint::check_command_version,
     keys::{Key, Table},
     running_time::RunningTime,
+    segment_writer::SegmentWriter,
     transaction::Transaction,
 };
 
 pub(crate) struct Applier<'a> {
     pub(crate) transaction: Transaction<'a>,
     pub(crate) reader: &'a StoreReader,
+    pub(crate) segment_writer: &'a mut SegmentWriter,
     pub(crate) totals: Totals,
     pub(crate) command_version: u32,
     pub(crate) running_time: Arc<RunningTime>,
@@ -131,6 +133,7 @@ impl Applier<'_> {
                 return self.apply_in_edition(digest, *command);
             }
             Command::RefusePending { unix_ms } => self.refuse_pending_requests(unix_ms)?,
+            Command::MoveToSegments => self.move_indexed_requests()?,
             Command::SetRetention(policy) => return self.set_retention(policy),
             Command::PruneExpired {
                 end_sequence,
@@ -230,7 +233,10 @@ impl Applier<'_> {
         let Some(sequence) = self.find_pending_sequence(&request_id)?.filter(is_expected) else {
             return Ok(false);
         };
-        if !is_time_confirmed && sequence >= self.read_unconfirmed_end_sequence()? {
+        if !is_time_confirmed
+            && self.segment_writer.is_indexed(sequence)
+            && sequence >= self.read_unconfirmed_end_sequence()?
+        {
             let key = Table::UnconfirmedFinishTime.build_sequence_key(sequence);
             self.transaction.put(key, &());
         }

@@ -161,6 +161,9 @@ pub enum Command {
         request_id: RequestId,
         outcome: Outcome,
     },
+    /// Moves a bounded number of the oldest requests of earlier versions into segments, if they are
+    /// finished. It changes no answer, so it may be repeated.
+    MoveToSegments,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,7 +1,7 @@
 //! Compares the records of a state with the totals in its checkpoint. A checksum shows only that
 //! the records which are present are intact.
 
-use std::io;
+use std::{io, ops::Range};
 
 use itertools::Itertools;
 
@@ -11,6 +11,8 @@ use crate::{
     checkpoint::Checkpoint,
     keys::Table,
     records::StoredHeader,
+    segments::{SegmentRecord, tables::SegmentState},
+    transaction::Transaction,
     working_set::WorkingSet,
 };
 
@@ -23,6 +25,9 @@ pub(crate) struct EntryCounter {
     entry_counts: [u64; 256],
     evidence_bytes: u64,
     tombstone_count: u64,
+    segment_state: Option<SegmentState>,
+    /// The stored requests that are in recorded segments.
+    recorded_count: u64,
 }
 
 impl EntryCounter {
@@ -32,6 +37,8 @@ impl EntryCounter {
             entry_counts: [0; 256],
             evidence_bytes: 0,
             tombstone_count: 0,
+            segment_state: None,
+            recorded_count: 0,
         }
     }
 
@@ -44,6 +51,10 @@ impl EntryCounter {
             self.evidence_bytes += value.len() as u64;
         } else if table == Table::TombstoneCount as u8 {
             self.tombstone_count = borsh::from_slice(value)?;
+        } else if table == Table::SegmentState as u8 {
+            self.segment_state = Some(borsh::from_slice(value)?);
+        } else if table == Table::SegmentRecord as u8 {
+            self.recorded_count += u64::from(borsh::from_slice::<SegmentRecord>(value)?.live_count);
         }
         Ok(())
     }
@@ -51,26 +62,42 @@ impl EntryCounter {
     pub(crate) fn verify_totals(&self) -> io::Result<()> {
         let (totals, count) = (self.totals, |table| self.entry_counts[table as usize]);
         let has_entries = self.entry_counts.iter().any(|count| *count > 0);
-        let stored_count = totals.accepted_count - totals.pruned_count;
+        let stored_count =
+            (totals.accepted_count - totals.pruned_count).saturating_sub(self.recorded_count);
         let pending_count = get_pending_count(&totals);
+        let get_length = |range: &Range<u64>| range.end - range.start;
+        let (indexed_count, closed_count, indexed_pending_count) = match &self.segment_state {
+            Some(state) => (
+                get_length(&state.indexed_sequences),
+                get_length(&state.closed_numbers),
+                // Loading the state counts the pending requests of both kinds.
+                count(Table::Pending).min(pending_count),
+            ),
+            None => (stored_count, 0, pending_count),
+        };
         let verdict_count = count(Table::Exclusion) + count(Table::Ban);
         verify_counts([
             ("checkpoints", count(Table::Checkpoint), has_entries.into()),
             (
                 "request ids",
                 count(Table::RequestId),
-                stored_count + self.tombstone_count,
+                indexed_count + self.tombstone_count,
             ),
             ("tombstones", count(Table::Tombstone), self.tombstone_count),
             ("headers", count(Table::Header), stored_count),
             ("statements", count(Table::Statement), stored_count),
-            ("group index entries", count(Table::ByGroup), stored_count),
+            ("group index entries", count(Table::ByGroup), indexed_count),
+            ("closed segments", count(Table::ClosedSegment), closed_count),
             (
                 "outcomes",
                 count(Table::Outcome),
-                stored_count - pending_count,
+                stored_count.saturating_sub(pending_count),
             ),
-            ("pending requests", count(Table::Pending), pending_count),
+            (
+                "pending requests",
+                count(Table::Pending),
+                indexed_pending_count,
+            ),
             ("exclusions and bans", verdict_count, totals.evidence_count),
             ("bundles", count(Table::Evidence), totals.evidence_count),
             ("evidence bytes", self.evidence_bytes, totals.evidence_bytes),
@@ -79,7 +106,7 @@ impl EntryCounter {
 }
 
 /// Detects a store from which release 0.2.0 or earlier has dropped tables. It reads evenly spaced
-/// requests, so that the time of a restart does not grow with their number (D3).
+/// indexed requests, so that the time of a restart does not grow with their number (D3).
 pub(crate) fn verify_sample(backend: &dyn Backend, working_set: &WorkingSet) -> io::Result<()> {
     let totals = working_set.totals;
     let pending_count = working_set.pending.len() as u64;
@@ -92,11 +119,12 @@ pub(crate) fn verify_sample(backend: &dyn Backend, working_set: &WorkingSet) -> 
         ),
         ("exclusions and bans", verdict_count, totals.evidence_count),
     ])?;
-    let Some(span) = (totals.accepted_count - totals.pruned_count).checked_sub(1) else {
+    let indexed = Transaction::new(backend).read_indexed_sequences(&totals)?;
+    let Some(span) = (indexed.end - indexed.start).checked_sub(1) else {
         return Ok(());
     };
     let sequences = (0..=SAMPLE_INTERVAL_COUNT)
-        .map(|index| totals.pruned_count + span * index / SAMPLE_INTERVAL_COUNT);
+        .map(|index| indexed.start + span * index / SAMPLE_INTERVAL_COUNT);
     for sequence in sequences.dedup() {
         let header = backend.read(&Table::Header.build_sequence_key(sequence))?;
         if let Some(StoredHeader { header, .. }) = header

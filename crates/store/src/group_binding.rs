@@ -94,7 +94,7 @@ pub(crate) fn load_group_bindings(
     Ok(bindings)
 }
 
-/// Reads the newest request of each group, if requests of command version 1 are stored.
+/// Reads the newest indexed request of each group, if some of those are of command version 1.
 fn scan_request_bindings(
     backend: &dyn Backend,
     totals: &Totals,
@@ -102,7 +102,10 @@ fn scan_request_bindings(
     let reader = Transaction::new(backend);
     let mut bindings = HashMap::default();
     let build_header_key = |sequence| Table::Header.build_sequence_key(sequence);
-    let oldest: Option<StoredHeader> = reader.read(&build_header_key(totals.pruned_count))?;
+    let oldest: Option<StoredHeader> = match reader.read_indexed_sequences(totals)?.next() {
+        Some(sequence) => reader.read(&build_header_key(sequence))?,
+        None => None,
+    };
     if oldest.is_none_or(|oldest| oldest.origin.is_some()) {
         return Ok(bindings);
     }

@@ -46,13 +46,13 @@ pub(crate) enum Table {
     Token = 14,
     /// Number of a value segment to its `SegmentUsage`. Local to a replica, so scans omit it.
     /// The tables after it need command version 2.
-    Segment = 15,
+    ValueSegment = 15,
     /// Hash of a group id to that id and its descriptor hash.
     GroupBinding = 16,
     /// Index by label hash and sequence.
     ByToken = 17,
     /// Hash of a group id to that id, and the statement hash and authorization of its newest
-    /// deleted request of command version 1. Needs command version 3.
+    /// request of command version 1 that is no longer indexed. Needs command version 3.
     AuthorizationBinding = 18,
     /// `CaseKey` of an open case to `CaseAnswers`. Needs command version 3.
     CaseAnswers = 21,
@@ -90,6 +90,15 @@ pub(crate) enum Table {
     RevokedToken = 36,
     /// One value: the terms of the log, which replication encodes. Needs command version 4.
     History = 40,
+    /// One `SegmentState`. From then on, new requests have entries only in `Header`, `Statement` and
+    /// `Outcome`, and those only until their segment is recorded.
+    SegmentState = 41,
+    /// Segment number to `ClosedSegment`.
+    ClosedSegment = 42,
+    /// Segment number to `SegmentRecord`.
+    SegmentRecord = 43,
+    /// A bucket of sequences to the segments that hold them.
+    SegmentsBySequence = 44,
 }
 
 /// Whether `key` is written at most once before it is deleted, and never afterwards.

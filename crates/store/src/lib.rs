@@ -2,13 +2,12 @@
 //!
 //! [`Store`] applies committed [`Command`]s. No result depends on the manifest, a clock or a
 //! signature, so all replicas reach the same state; the proposer does those checks.
-//! [`StoreReader`] serves look-ups. This crate depends on the protocol and replication crates.
+//! [`StoreReader`] serves look-ups, and docs/internals/store.md has the design. This crate depends on the protocol and replication crates.
 
 mod activity;
 mod apply;
 mod backend;
-#[cfg(feature = "bulk-load")]
-mod bulk_load;
+mod backup;
 mod checkpoint;
 mod cluster_view;
 mod command;
@@ -22,12 +21,17 @@ mod load_table;
 mod outcome_watch;
 mod packed_commands;
 mod reader;
+mod recent_requests;
 mod records;
+mod request_lookup;
 mod request_tables;
 mod retention;
 mod running_time;
+mod segment_writer;
+mod segments;
 mod snapshot;
 mod store;
+mod term_index;
 mod token;
 mod token_table;
 mod transaction;
@@ -36,6 +40,7 @@ mod working_set;
 
 pub use activity::{ActivitySummary, MAXIMUM_WINDOW_MS, RATE_WINDOW_MS};
 pub use backend::{DiskBackend, MemoryBackend, ScrubStep, Scrubber};
+pub use backup::{BackupFile, BackupSegments, BackupSummary};
 pub use cluster_view::{
     ClusterView, CoordinatorView, GroupAvailability, Outage, OutageKind, SlowSignerView,
 };
@@ -52,8 +57,12 @@ pub use outcome_watch::OutcomeWatch;
 pub use packed_commands::{pack_commands, pack_responses, unpack_command, unpack_responses};
 pub use reader::StoreReader;
 pub use records::*;
-pub use retention::{RetentionPeriod, RetentionPolicy};
+pub use request_lookup::RequestSummary;
+pub use retention::{MAX_PRUNE_COUNT, RetentionPeriod, RetentionPolicy};
 pub use running_time::{LocalRunningTime, MAX_TICK_MS};
+pub use segments::{
+    Archive, MaintenanceReport, SegmentError, SegmentMaintenance, SegmentName, SegmentRecord,
+};
 pub use snapshot::{IncomingSnapshot, Snapshot};
 pub use store::Store;
 pub use token::{RevokedToken, TokenLimits, TokenRecord, TokenScope};

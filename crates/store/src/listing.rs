@@ -1,6 +1,10 @@
 //! Pages of requests, newest first.
 
-use std::{io, ops::RangeInclusive};
+use std::{
+    io,
+    ops::RangeInclusive,
+    time::{Duration, Instant},
+};
 
 use frostproof_protocol::{Name, RequestId};
 use itertools::Itertools;
@@ -9,6 +13,9 @@ use crate::{
     RequestResult, RequestStatus, StoreReader, TokenScope,
     backend::Order,
     keys::{Key, Table, append_sequence, get_prefix_range, parse_sequence},
+    recent_requests::RecentRequest,
+    segments::ArchiveAccess,
+    term_index::{Term, TermKind},
 };
 
 /// Bounds the work of one page. A page may therefore be short, or empty, and still have a cursor.
@@ -18,6 +25,8 @@ const MAX_SCAN_COUNT: usize = 10_000;
 const MAX_HIDDEN_COUNT: usize = 250_000;
 /// Opening a group's index costs about as much as scanning ten requests.
 const MAX_MERGED_INDEX_COUNT: usize = MAX_SCAN_COUNT / 10;
+/// A page that waits for the object store ends after this time.
+const MAX_ARCHIVE_TIME: Duration = Duration::from_secs(2);
 
 /// Sequences in descending order.
 type Candidates = Box<dyn Iterator<Item = io::Result<u64>>>;
@@ -67,6 +76,7 @@ impl RequestFilter {
                     .as_ref()
                     .is_some_and(|origin| origin.token_id == *id)
             })
+            && (self.ids.as_ref()).is_none_or(|ids| ids.contains(&status.header.id))
             && self.state.is_none_or(|state| state == status.get_state())
     }
 }
@@ -80,6 +90,7 @@ impl StoreReader {
         limit: usize,
         scope: &TokenScope,
     ) -> io::Result<Page> {
+        self.check_recent_loaded()?;
         let is_visible = scope.create_filter();
         let group_scope = (filter.group.clone()).map(|group| TokenScope::Groups(vec![group]));
         let scan_from = |filter: &RequestFilter, end| {
@@ -89,10 +100,17 @@ impl StoreReader {
         let mut items = Vec::new();
         let (mut scan_count, mut hidden_count) = (0, 0);
         let mut uses_scope_index = false;
+        let deadline = (self.archive_access == ArchiveAccess::Allowed)
+            .then(|| Instant::now() + MAX_ARCHIVE_TIME);
+        let has_time = |scan_count| {
+            scan_count == 0 || deadline.is_none_or(|deadline| Instant::now() < deadline)
+        };
         while let Some(sequence) = candidates.next() {
             let sequence = sequence?;
-            let status = (self.get_request_by_sequence(sequence)?)
-                .filter(|status| is_visible(&status.header.group))
+            let status = (self.find_by_sequence(sequence)?)
+                .filter(|found| is_visible(&found.get_summary().group))
+                .map(|found| found.into_status(self.archive_access))
+                .transpose()?
                 .filter(|status| !uses_scope_index || status.header.release == filter.release);
             match status {
                 None if hidden_count < MAX_HIDDEN_COUNT => hidden_count += 1,
@@ -105,7 +123,11 @@ impl StoreReader {
                         false => scan_from(filter, sequence)?,
                     };
                 }
-                Some(status) if items.len() < limit && scan_count < MAX_SCAN_COUNT => {
+                Some(status)
+                    if items.len() < limit
+                        && scan_count < MAX_SCAN_COUNT
+                        && has_time(scan_count) =>
+                {
                     scan_count += 1;
                     items.extend(filter.matches(&status).then_some(status));
                 }
@@ -130,34 +152,87 @@ impl StoreReader {
         scope: &TokenScope,
         end: u64,
     ) -> io::Result<Candidates> {
-        let totals = self.get_totals();
-        let start = totals.pruned_count.min(end);
-        let scan_index = |prefix: Key| -> Candidates {
-            let range = append_sequence(&prefix, start)..append_sequence(&prefix, end);
-            let entries = self.backend.scan(range, Order::Descending);
-            Box::new(entries.map(|entry| Ok(parse_sequence(&entry?.0))))
-        };
-        Ok(if let Some(ids) = &filter.ids {
-            self.scan_ids(ids, end)?
+        if let Some(ids) = &filter.ids {
+            self.scan_ids(ids, end)
         } else if let Some(release) = &filter.release {
-            scan_index(Table::ByRelease.build_label_prefix(release))
+            self.scan_labels(TermKind::Release, &[release], end, |recent| {
+                recent.request.header.release == filter.release
+            })
         } else if let Some(token_id) = &filter.token_id {
-            scan_index(Table::ByToken.build_label_prefix(token_id))
+            self.scan_labels(TermKind::Token, &[token_id], end, |recent| {
+                (recent.origin.as_ref()).is_some_and(|origin| origin.token_id == *token_id)
+            })
         } else if filter.state == Some(RequestState::Pending) {
-            self.scan_pending(scope, end)
+            Ok(self.scan_pending(scope, end))
         } else if filter.state == Some(RequestState::Refused) {
-            scan_index(Table::Refused.get_prefix())
+            self.scan_labels(TermKind::Refused, &[""], end, |recent| {
+                (recent.outcome.as_ref())
+                    .is_some_and(|outcome| matches!(outcome.result, RequestResult::Refused { .. }))
+            })
         } else if let Some(groups) = scope.get_groups()
             && groups.len() <= MAX_MERGED_INDEX_COUNT
         {
-            let indexes = (groups.iter().unique())
-                .map(|group| scan_index(Table::ByGroup.build_label_prefix(group)));
-            // An error sorts first.
-            let get_rank = |entry: &io::Result<u64>| *entry.as_ref().unwrap_or(&u64::MAX);
-            Box::new(indexes.kmerge_by(move |left, right| get_rank(left) > get_rank(right)))
+            let (labels, is_visible) = (
+                groups.iter().map(|group| &**group).unique().collect_vec(),
+                scope.create_filter(),
+            );
+            self.scan_labels(TermKind::Group, &labels, end, |recent| {
+                is_visible(&recent.request.header.group)
+            })
         } else {
-            Box::new((start..end.min(totals.accepted_count)).rev().map(Ok))
-        })
+            let totals = self.get_totals();
+            Ok(Box::new(
+                (totals.pruned_count..end.min(totals.accepted_count))
+                    .rev()
+                    .map(Ok),
+            ))
+        }
+    }
+
+    /// Opens the three sources in the order in which a request passes through them, so it misses none.
+    fn scan_labels(
+        &self,
+        kind: TermKind,
+        labels: &[&str],
+        end: u64,
+        has_label: impl Fn(&RecentRequest) -> bool,
+    ) -> io::Result<Candidates> {
+        let (indexed, mut sources) = (self.get_indexed_sequences(), Vec::<Candidates>::new());
+        for label in labels
+            .iter()
+            .filter(|_| indexed.start < end.min(indexed.end))
+        {
+            let prefix: Key = match kind {
+                TermKind::Group => Table::ByGroup.build_label_prefix(label),
+                TermKind::Release => Table::ByRelease.build_label_prefix(label),
+                TermKind::Token => Table::ByToken.build_label_prefix(label),
+                TermKind::Refused => Table::Refused.get_prefix(),
+                TermKind::Id => unreachable!("an id is no label"),
+            };
+            let range = append_sequence(&prefix, indexed.start)..append_sequence(&prefix, end);
+            let entries = self.backend.scan(range, Order::Descending);
+            sources.push(Box::new(entries.map(|entry| Ok(parse_sequence(&entry?.0)))));
+        }
+        sources.push(Box::new(
+            self.scan_recent(end, has_label).into_iter().map(Ok),
+        ));
+        if let Some(segments) = self.backend.get_segments() {
+            let totals = self.get_totals();
+            for label in labels {
+                let sequences = totals.pruned_count..end.min(totals.accepted_count);
+                let runs = segments
+                    .terms
+                    .scan_term(Term::from_label(kind, label), sequences);
+                sources.extend(runs.into_iter().map(|run| Box::new(run) as Candidates));
+            }
+        }
+        // An error sorts first.
+        let get_rank = |entry: &io::Result<u64>| *entry.as_ref().unwrap_or(&u64::MAX);
+        let merged =
+            (sources.into_iter()).kmerge_by(move |left, right| get_rank(left) > get_rank(right));
+        Ok(Box::new(merged.dedup_by(move |left, right| {
+            get_rank(left) == get_rank(right)
+        })))
     }
 
     fn scan_ids(&self, ids: &RangeInclusive<RequestId>, end: u64) -> io::Result<Candidates> {
@@ -166,8 +241,14 @@ impl StoreReader {
         let mut sequences: Vec<u64> = entries
             .map(|entry| borsh::from_slice(&entry?.1))
             .try_collect()?;
+        sequences.extend(self.scan_recent(end, |recent| ids.contains(&recent.request.header.id)));
+        if let Some(segments) = self.backend.get_segments() {
+            sequences.extend(segments.terms.scan_ids(ids)?);
+        }
         sequences.retain(|sequence| *sequence < end);
-        Ok(Box::new(sequences.into_iter().sorted().rev().map(Ok)))
+        Ok(Box::new(
+            sequences.into_iter().sorted().rev().dedup().map(Ok),
+        ))
     }
 
     fn scan_pending(&self, scope: &TokenScope, end: u64) -> Candidates {

@@ -5,12 +5,12 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
-use frostproof_protocol::{Evidence, Hash, Name, RequestId, Statement};
+use frostproof_protocol::{Evidence, Hash, Name, RequestId};
 
 use crate::{
     BanRecord, CaseAnswers, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, PendingLoad,
-    PriorityLoads, RequestStatus, Subscription, Totals, backend::Backend, keys::Table,
-    records::StoredHeader, retention::Tombstone, working_set::WorkingSet,
+    PriorityLoads, Subscription, Totals, backend::Backend, keys::Table,
+    recent_requests::RecentRequests, segments::ArchiveAccess, working_set::WorkingSet,
 };
 
 /// Methods that return `io::Result` may read the disk; the others use memory only.
@@ -18,6 +18,8 @@ use crate::{
 pub struct StoreReader {
     pub(crate) backend: Arc<dyn Backend>,
     working_set: Arc<Mutex<WorkingSet>>,
+    pub(crate) recent: Arc<Mutex<RecentRequests>>,
+    pub(crate) archive_access: ArchiveAccess,
 }
 
 impl StoreReader {
@@ -25,51 +27,13 @@ impl StoreReader {
         Self {
             backend,
             working_set: Arc::default(),
+            recent: Arc::default(),
+            archive_access: ArchiveAccess::Denied,
         }
     }
 
     pub(crate) fn lock(&self) -> MutexGuard<'_, WorkingSet> {
         self.working_set.lock().expect("lock is not poisoned")
-    }
-
-    /// Returns true for each stored request, and for a few other ids.
-    pub fn may_contain_request(&self, id: &RequestId) -> bool {
-        self.backend.may_contain_id(&Table::RequestId.build_key(id))
-    }
-
-    pub fn get_request(&self, id: &RequestId) -> io::Result<Option<RequestStatus>> {
-        match self.backend.read(&Table::RequestId.build_key(id))? {
-            Some(sequence) => self.get_request_by_sequence(sequence),
-            None => Ok(None),
-        }
-    }
-
-    pub fn get_request_by_sequence(&self, sequence: u64) -> io::Result<Option<RequestStatus>> {
-        // The outcome is read first: retention between the two reads then yields no request
-        // instead of a pending one.
-        let outcome = self
-            .backend
-            .read(&Table::Outcome.build_sequence_key(sequence))?;
-        let header = self
-            .backend
-            .read(&Table::Header.build_sequence_key(sequence))?;
-        let Some(StoredHeader { header, origin }) = header else {
-            let tombstone: Option<Tombstone> =
-                (self.backend).read(&Table::Tombstone.build_sequence_key(sequence))?;
-            return Ok(tombstone.map(|tombstone| tombstone.into_status(sequence)));
-        };
-        Ok(Some(RequestStatus {
-            sequence,
-            header,
-            origin,
-            outcome,
-        }))
-    }
-
-    /// Returns `None` for a deleted request, also if it has a tombstone.
-    pub fn get_statement(&self, sequence: u64) -> io::Result<Option<Statement>> {
-        self.backend
-            .read(&Table::Statement.build_sequence_key(sequence))
     }
 
     pub fn get_pending_request(&self, id: &RequestId) -> Option<Arc<crate::Request>> {

@@ -1,6 +1,6 @@
 //! The replicated retention period, the deletion of requests, and the tombstones of refused ones.
 
-use std::{collections::BTreeMap, io, num::NonZeroU64, sync::Arc};
+use std::{collections::BTreeMap, io, num::NonZeroU64, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use frostproof_protocol::{Manifest, PublicKey, RequestId};
@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Part of the meaning of each command that deletes requests.
-const MAX_PRUNE_COUNT: usize = 1000;
+pub const MAX_PRUNE_COUNT: u64 = 1000;
 
 /// In seconds of running time. `None` keeps requests forever.
 pub type RetentionPeriod = Option<NonZeroU64>;
@@ -77,6 +77,23 @@ impl RetentionPolicy {
 }
 
 impl Tombstone {
+    /// Returns `None` for a signed request.
+    pub(crate) fn from_refusal(
+        header: &RequestHeader,
+        origin: Option<&RequestOrigin>,
+        outcome: &Outcome,
+    ) -> Option<Self> {
+        let RequestResult::Refused { code, .. } = outcome.result else {
+            return None;
+        };
+        Some(Self {
+            header: header.clone(),
+            origin: origin.cloned(),
+            code,
+            finished_at_unix_ms: outcome.finished_at_unix_ms,
+        })
+    }
+
     pub(crate) fn into_status(self, sequence: u64) -> RequestStatus {
         let result = RequestResult::Refused {
             code: self.code,
@@ -121,49 +138,69 @@ impl Applier<'_> {
         if self.read_retention_policy()?.revision != policy_revision {
             return Ok(false);
         }
-        let sequences =
-            self.totals.pruned_count..end_sequence.min(self.find_first_pending_sequence()?);
-        let mut tombstone_count = 0;
-        for sequence in sequences.clone().take(MAX_PRUNE_COUNT) {
+        let (start, indexed) = (self.totals.pruned_count, self.get_indexed_sequences());
+        let end =
+            (end_sequence.min(self.find_first_pending_sequence())).min(start + MAX_PRUNE_COUNT);
+        if start >= end {
+            return Ok(false);
+        }
+        // One command deletes either indexed requests or others.
+        let tombstones = if indexed.contains(&start) {
+            self.delete_indexed_requests(start..end.min(indexed.end))?
+        } else if start < indexed.start && !indexed.is_empty() {
+            self.delete_from_segments(start..end.min(indexed.start))?
+        } else {
+            self.delete_from_segments(start..end)?
+        };
+        for (sequence, tombstone) in &tombstones {
+            (self.transaction).put(Table::RequestId.build_key(&tombstone.header.id), sequence);
+            (self.transaction).put(Table::Tombstone.build_sequence_key(*sequence), tombstone);
+        }
+        if !tombstones.is_empty() {
+            let key = Table::TombstoneCount.get_prefix();
+            let stored_count: u64 = self.transaction.read(&key)?.unwrap_or(0);
+            self.transaction
+                .put(key, &(stored_count + tombstones.len() as u64));
+        }
+        Ok(true)
+    }
+
+    /// Returns the tombstones of the refused ones.
+    fn delete_indexed_requests(
+        &mut self,
+        sequences: Range<u64>,
+    ) -> io::Result<Vec<(u64, Tombstone)>> {
+        let mut tombstones = Vec::new();
+        for sequence in sequences {
             let outcome_key = Table::Outcome.build_sequence_key(sequence);
-            let outcome = (self.delete_index_entry(Table::Refused, sequence)?)
+            let refusal = (self.delete_index_entry(Table::Refused, sequence)?)
                 .then(|| self.transaction.read_required(&outcome_key))
                 .transpose()?;
             let StoredHeader { header, origin } = self.delete_oldest_request(true)?;
-            let Some(Outcome {
-                finished_at_unix_ms,
-                result: RequestResult::Refused { code, .. },
-            }) = outcome
-            else {
-                (self.transaction).delete(Table::RequestId.build_key(&header.id));
-                continue;
-            };
-            let tombstone = Tombstone {
-                header,
-                origin,
-                code,
-                finished_at_unix_ms,
-            };
-            (self.transaction).put(Table::Tombstone.build_sequence_key(sequence), &tombstone);
-            tombstone_count += 1;
+            (self.transaction).delete(Table::RequestId.build_key(&header.id));
+            let tombstone = refusal
+                .and_then(|outcome| Tombstone::from_refusal(&header, origin.as_ref(), &outcome));
+            tombstones.extend(tombstone.map(|tombstone| (sequence, tombstone)));
         }
-        if tombstone_count > 0 {
-            let key = Table::TombstoneCount.get_prefix();
-            let stored_count: u64 = self.transaction.read(&key)?.unwrap_or(0);
-            self.transaction.put(key, &(stored_count + tombstone_count));
-        }
-        Ok(!sequences.is_empty())
+        Ok(tombstones)
     }
 
-    /// Applies the commands of versions 1 to 3, which leave no tombstones. `is_expired` gets the
-    /// sequence, the outcome, and whether a second clock confirmed the finish time.
+    /// Empty unless the oldest request is indexed.
+    fn get_oldest_indexed_sequences(&self) -> Range<u64> {
+        Some(self.get_indexed_sequences())
+            .filter(|indexed| indexed.start == self.totals.pruned_count)
+            .unwrap_or_default()
+    }
+
+    /// Applies the commands of versions 1 to 3, which leave no tombstones and delete only indexed
+    /// requests. `is_expired` gets the sequence, the outcome, and whether a second clock confirmed the finish time.
     pub(crate) fn prune_requests(
         &mut self,
         is_expired: impl Fn(u64, &Outcome, bool) -> bool,
         keeps_bindings: bool,
     ) -> io::Result<bool> {
         let first_sequence = self.totals.pruned_count;
-        for sequence in (first_sequence..self.totals.accepted_count).take(MAX_PRUNE_COUNT) {
+        for sequence in (self.get_oldest_indexed_sequences()).take(MAX_PRUNE_COUNT as usize) {
             let outcome: Option<Outcome> =
                 (self.transaction).read(&Table::Outcome.build_sequence_key(sequence))?;
             let unconfirmed_key = Table::UnconfirmedFinishTime.build_sequence_key(sequence);
@@ -179,7 +216,7 @@ impl Applier<'_> {
     }
 
     /// Returns whether `table` had the entry. Few requests have one, and a deletion costs a write.
-    fn delete_index_entry(&mut self, table: Table, sequence: u64) -> io::Result<bool> {
+    pub(crate) fn delete_index_entry(&mut self, table: Table, sequence: u64) -> io::Result<bool> {
         let key = table.build_sequence_key(sequence);
         let is_present = self.transaction.contains(&key)?;
         if is_present {
@@ -192,6 +229,7 @@ impl Applier<'_> {
     fn delete_oldest_request(&mut self, keeps_binding: bool) -> io::Result<StoredHeader> {
         let sequence = self.totals.pruned_count;
         self.totals.pruned_count += 1;
+        self.update_segment_state(|state| state.indexed_sequences.start += 1);
         let stored: StoredHeader =
             (self.transaction).read_required(&Table::Header.build_sequence_key(sequence))?;
         if keeps_binding && stored.origin.is_none() {

@@ -86,7 +86,7 @@ impl Applier<'_> {
         if self.running_time.running_ms > 0 {
             return Ok(false);
         }
-        let first_pending_sequence = self.find_first_pending_sequence()?;
+        let first_pending_sequence = self.find_first_pending_sequence();
         // Marks that contradict the store are of another history.
         let is_consistent = (local.marks).is_sorted_by(|a, b| a.0 < b.0 && a.1 < b.1)
             && (local.marks.last()).is_none_or(|&(running_ms, sequence)| {
@@ -131,7 +131,7 @@ impl Applier<'_> {
         let mark = Mark {
             running_ms,
             accepted_count: self.totals.accepted_count,
-            first_pending_sequence: self.find_first_pending_sequence()?,
+            first_pending_sequence: self.find_first_pending_sequence(),
         };
         if mark != (Mark { running_ms, ..last }) {
             self.save_mark(mark);
@@ -157,26 +157,6 @@ impl Applier<'_> {
         for running_ms in Arc::make_mut(&mut self.running_time).add_mark(mark) {
             self.transaction.delete(build_key(running_ms));
         }
-    }
-
-    /// The result does not depend on where this batch starts, which differs between replicas.
-    pub(crate) fn find_first_pending_sequence(&self) -> io::Result<u64> {
-        let build_key = |sequence| Table::Pending.build_sequence_key(sequence);
-        let working_set = self.reader.lock();
-        let mut earlier_sequences = working_set.pending_order.keys().copied();
-        if let Some(sequence) =
-            earlier_sequences.find(|sequence| !self.transaction.is_changed(&build_key(*sequence)))
-        {
-            return Ok(sequence);
-        }
-        let new_sequences = working_set.totals.accepted_count..self.totals.accepted_count;
-        drop(working_set);
-        for sequence in new_sequences {
-            if self.transaction.contains(&build_key(sequence))? {
-                return Ok(sequence);
-            }
-        }
-        Ok(self.totals.accepted_count)
     }
 
     /// Returns the unrevoked tokens that have a lifetime, and no expiry in running time yet.

@@ -1,17 +1,23 @@
 //! The snapshot stream: a format tag, length-prefixed keys and values in key order, an empty key,
-//! and the SHA-256 digest of all keys and values with their lengths.
+//! and the SHA-256 digest of all keys and values with their lengths. It names the segments, whose files
+//! travel separately.
 
-use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::{
+    io::{self, BufReader, BufWriter, Read, Write},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use frostproof_replication::{SnapshotSink, SnapshotSource};
+use bytes::Bytes;
+use frostproof_replication::{MissingPart, SnapshotSink, SnapshotSource};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    COMMAND_VERSION,
-    backend::{DiskView, Generation, Order},
+    COMMAND_VERSION, DiskBackend,
+    backend::{Backend, DiskView, Generation, Order},
     completeness::EntryCounter,
-    keys::{Key, MAX_KEY_BYTES, get_state_range},
+    keys::{Key, MAX_KEY_BYTES, Table, get_state_range},
+    segments::{SegmentRecord, SegmentStore, parts::Part},
 };
 
 /// The tag of each command version, since that decides which tables and records can occur.
@@ -29,22 +35,50 @@ pub struct Snapshot {
     pub(crate) command_version: u32,
 }
 
-/// A state that is written beside the current one, and removed unless it is installed.
-pub struct IncomingSnapshot(pub(crate) Generation);
+/// A state that is written beside the current one, and removed unless it is installed. Its segments
+/// go to the store's own directory, so they outlast an interrupted transfer.
+pub struct IncomingSnapshot {
+    pub(crate) generation: Generation,
+    segments: Option<Arc<SegmentStore>>,
+    /// By ascending number.
+    records: Vec<SegmentRecord>,
+}
+
+impl IncomingSnapshot {
+    pub(crate) fn new(backend: &DiskBackend) -> io::Result<Self> {
+        Ok(Self {
+            generation: backend.create_generation()?,
+            segments: backend.get_segments().cloned(),
+            records: Vec::new(),
+        })
+    }
+}
 
 impl SnapshotSink for IncomingSnapshot {
     fn read_from(&mut self, reader: &mut dyn Read) -> io::Result<()> {
-        self.0.ingest(read_entries(reader)?)
+        let mut reader = BufReader::with_capacity(BUFFER_BYTES, reader);
+        (self.generation).ingest(read_entries(&mut reader, &mut self.records)?)
+    }
+
+    fn list_missing_parts(&self) -> io::Result<Vec<MissingPart>> {
+        (self.segments.as_ref()).map_or(Ok(Vec::new()), |segments| {
+            segments.list_missing_parts(&self.records)
+        })
+    }
+
+    fn store_part(&self, key: &[u8], value: Bytes) -> io::Result<()> {
+        let (number, part) = Part::parse_key(key).expect("`list_missing_parts` has built the key");
+        let index = self
+            .records
+            .partition_point(|record| record.number < number);
+        let segments = self.segments.as_ref().expect("it has listed a part");
+        segments.import_file(&self.records[index], part.get_kind(), &value)
     }
 }
 
 impl SnapshotSource for Snapshot {
     fn persist(&self) -> io::Result<()> {
         self.view.persist()
-    }
-
-    fn read_value(&self, key: &[u8]) -> io::Result<Option<bytes::Bytes>> {
-        self.view.read_value(key)
     }
 
     fn write_to(&self, writer: &mut dyn Write) -> io::Result<()> {
@@ -64,12 +98,19 @@ impl SnapshotSource for Snapshot {
     }
 }
 
-/// The iterator yields an error if the stream is truncated, out of order, fails its digest or lacks
+/// Verifies a whole stream, and reads no byte after it.
+pub(crate) fn read_segment_records(reader: &mut impl Read) -> io::Result<Vec<SegmentRecord>> {
+    let mut records = Vec::new();
+    read_entries(reader, &mut records)?.try_for_each(|entry| entry.map(drop))?;
+    Ok(records)
+}
+
+/// Adds the segments to `records`. The iterator yields an error if the stream is truncated, out of order, fails its digest or lacks
 /// records that its totals count.
 fn read_entries(
-    reader: &mut dyn Read,
+    mut reader: &mut impl Read,
+    records: &mut Vec<SegmentRecord>,
 ) -> io::Result<impl Iterator<Item = io::Result<(Key, Vec<u8>)>>> {
-    let mut reader = BufReader::with_capacity(BUFFER_BYTES, reader);
     if !FORMAT_TAGS.contains(&BorshDeserialize::deserialize_reader(&mut reader)?) {
         return Err(create_format_error(
             "it does not start with the tag of a known version",
@@ -96,6 +137,9 @@ fn read_entries(
         let value = Vec::<u8>::deserialize_reader(&mut reader)?;
         hash_entry(&mut hasher, &key, &value);
         counter.add_entry(&key, &value)?;
+        if key[0] == Table::SegmentRecord as u8 {
+            records.push(borsh::from_slice(&value)?);
+        }
         Ok(Some((key, value)))
     };
     Ok(std::iter::from_fn(move || read_entry().transpose()))

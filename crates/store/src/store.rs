@@ -1,25 +1,39 @@
 //! Applies batches of commands atomically, and connects the store to the replicated log.
 
-use std::{io, path::Path, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    io,
+    path::Path,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
-use frostproof_replication::{AppliedPosition, StateMachine};
+use frostproof_replication::{AppliedPosition, StateMachine, ValueStore};
 
 use crate::{
-    COMMAND_VERSION, Command, DiskBackend, IncomingSnapshot, MemoryBackend, Response, Snapshot,
-    StoreReader,
+    Archive, COMMAND_VERSION, Command, DiskBackend, IncomingSnapshot, MemoryBackend, Response,
+    Scrubber, Snapshot, StoreReader,
     apply::Applier,
-    backend::{Backend, Generation},
+    backend::{Backend, Generation, create_corruption_error},
     checkpoint::{Checkpoint, read_checkpoint},
     completeness::verify_sample,
     keys::Table,
     packed_commands::{pack_responses, unpack_command},
+    segment_writer::SegmentWriter,
+    segments::tables::complete_term_index,
     transaction::Transaction,
     working_set::WorkingSet,
 };
 
+/// Without progress. Commands are applied only while a majority is connected, so it suffices for a call to each peer.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(20);
+
 /// The single writer of the applied state.
 pub struct Store<B = DiskBackend> {
+    // Declared first, so that its threads end before the backend closes.
+    segment_writer: SegmentWriter,
     pub(crate) backend: Arc<B>,
     reader: StoreReader,
     pub(crate) position: Option<AppliedPosition>,
@@ -29,7 +43,12 @@ pub struct Store<B = DiskBackend> {
 
 impl Store<DiskBackend> {
     pub fn open(directory: &Path) -> io::Result<Self> {
-        Self::load(DiskBackend::open(directory)?)
+        Self::open_with_archive(directory, None)
+    }
+
+    /// Without `archive`, all segments stay in `directory`.
+    pub fn open_with_archive(directory: &Path, archive: Option<Archive>) -> io::Result<Self> {
+        Self::load(DiskBackend::open(directory, archive)?)
     }
 
     /// Returns whether `directory` has a store that is not empty. Changes nothing.
@@ -79,6 +98,7 @@ impl<B: Backend> Store<B> {
         commands: Vec<Command>,
         position: AppliedPosition,
     ) -> io::Result<Vec<Response>> {
+        self.wait_for_repair()?;
         let (totals, first_pending_sequence, running_time) = {
             let working_set = self.reader.lock();
             (
@@ -89,8 +109,10 @@ impl<B: Backend> Store<B> {
         };
         let mut transaction = Transaction::new(&*self.backend);
         transaction.reserve(commands.len(), borsh::object_length(&commands)?);
+        self.segment_writer.incarnation = position.get_incarnation().unwrap_or_default();
         let mut applier = Applier {
             transaction,
+            segment_writer: &mut self.segment_writer,
             reader: &self.reader,
             totals,
             command_version: self.reader.get_command_version(),
@@ -145,19 +167,23 @@ impl<B: Backend> Store<B> {
             .into_iter()
             .for_each(|event| working_set.handle_event(event));
         let finished = std::mem::take(&mut working_set.finished);
+        // Under the lock, so that a new request is visible exactly when the working set has it.
+        self.segment_writer.publish_state(&self.reader, &totals);
         drop(working_set);
         for (request, outcome) in finished {
             for waiter in request.waiters {
                 waiter.complete(outcome.clone());
             }
         }
+        self.segment_writer.release_requests(&self.reader);
         Ok(responses)
     }
 
-    fn load(backend: B) -> io::Result<Self> {
+    pub(crate) fn load(backend: B) -> io::Result<Self> {
         let backend = Arc::new(backend);
         let reader = StoreReader::new(backend.clone());
         let mut store = Self {
+            segment_writer: SegmentWriter::default(),
             backend,
             reader,
             position: None,
@@ -165,6 +191,32 @@ impl<B: Backend> Store<B> {
         };
         store.reload()?;
         Ok(store)
+    }
+
+    /// Which ids are stored, and where a segment ends, depends on each recent request.
+    fn wait_for_repair(&mut self) -> io::Result<()> {
+        let count_damaged = |reader: &StoreReader| {
+            reader
+                .lock_recent()
+                .damaged_keys
+                .as_ref()
+                .map(BTreeSet::len)
+        };
+        let (mut last_count, mut deadline) = (usize::MAX, Instant::now());
+        while let Some(count) = count_damaged(&self.reader) {
+            if count == 0 {
+                self.reload()?;
+            } else if count < last_count {
+                (last_count, deadline) = (count, Instant::now() + REPAIR_TIMEOUT);
+            } else if Instant::now() >= deadline {
+                return Err(create_corruption_error(format_args!(
+                    "{count} values of recent requests fail their checksum, and no peer has supplied them"
+                )));
+            } else {
+                thread::sleep(REPAIR_TIMEOUT / 1000);
+            }
+        }
+        Ok(())
     }
 
     fn reload(&mut self) -> io::Result<()> {
@@ -176,10 +228,38 @@ impl<B: Backend> Store<B> {
             command_version,
         } = checkpoint.unwrap_or_default();
         self.position = index.map(|index| AppliedPosition { index, metadata });
-        let mut working_set = WorkingSet::load(&*self.backend, totals, first_pending_sequence)?;
+        complete_term_index(&*self.backend, totals.pruned_count)?;
+        let damaged_keys = SegmentWriter::list_damaged_keys(&*self.backend, &totals)?;
+        let (mut segment_writer, mut recent) = match damaged_keys.is_empty() {
+            true => SegmentWriter::load(&*self.backend, &totals)?,
+            false => Default::default(),
+        };
+        let mut working_set =
+            WorkingSet::load(&*self.backend, totals, first_pending_sequence, &recent)?;
         working_set.command_version = command_version;
-        verify_sample(&*self.backend, &working_set)?;
+        if damaged_keys.is_empty() {
+            verify_sample(&*self.backend, &working_set)?;
+        } else {
+            tracing::error!(
+                value_count = damaged_keys.len(),
+                "recent requests are damaged; asking the peers for them"
+            );
+            recent.segment_state = Transaction::new(&*self.backend).read_segment_state()?;
+            recent.damaged_keys = Some(damaged_keys.into_iter().collect());
+        }
+        let incarnation = self
+            .position
+            .as_ref()
+            .and_then(AppliedPosition::get_incarnation);
+        segment_writer.incarnation = incarnation.unwrap_or_default();
+        (recent.visible_count, recent.incarnation) =
+            (totals.accepted_count, segment_writer.incarnation);
+        *self.reader.lock_recent() = recent;
         *self.reader.lock() = working_set;
+        self.segment_writer = segment_writer;
+        self.backend
+            .get_segments()
+            .inspect(|segments| segments.mark_changed());
         Ok(())
     }
 }
@@ -232,6 +312,10 @@ impl StateMachine for Store<DiskBackend> {
         Some(Command::RefusePending { unix_ms: 0 }.encode())
     }
 
+    fn create_value_store(&self) -> Option<Arc<dyn ValueStore>> {
+        Some(Arc::new(Scrubber::new(self)))
+    }
+
     fn create_snapshot(&mut self) -> io::Result<Snapshot> {
         Ok(Snapshot {
             view: self.backend.create_view(),
@@ -240,11 +324,11 @@ impl StateMachine for Store<DiskBackend> {
     }
 
     fn create_snapshot_sink(&mut self) -> io::Result<IncomingSnapshot> {
-        self.backend.create_generation().map(IncomingSnapshot)
+        IncomingSnapshot::new(&self.backend)
     }
 
     fn install_snapshot(&mut self, sink: IncomingSnapshot) -> io::Result<()> {
-        self.backend.install_generation(sink.0)?;
+        self.backend.install_generation(sink.generation)?;
         self.reload()
     }
 }

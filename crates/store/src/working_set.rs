@@ -17,7 +17,7 @@ use crate::{
     group_binding::load_group_bindings,
     keys::{Table, parse_sequence},
     outcome_watch::OutcomeWaiter,
-    records::StoredHeader,
+    recent_requests::{RecentRequest, RecentRequests},
     running_time::RunningTime,
     transaction::Transaction,
 };
@@ -102,6 +102,7 @@ impl WorkingSet {
         backend: &dyn Backend,
         totals: Totals,
         first_pending_sequence: u64,
+        recent: &RecentRequests,
     ) -> io::Result<Self> {
         let reader = Transaction::new(backend);
         let mut working_set = Self {
@@ -117,18 +118,19 @@ impl WorkingSet {
 
         let range = Table::Pending.build_sequence_key(first_pending_sequence)
             ..Table::Pending.build_sequence_key(u64::MAX);
-        for entry in backend.scan(range, Order::Ascending) {
+        let indexed_requests = backend.scan(range, Order::Ascending).map(|entry| {
             let sequence = parse_sequence(&entry?.0);
-            let StoredHeader { header, origin } =
-                reader.read_required(&Table::Header.build_sequence_key(sequence))?;
-            let request = Arc::new(Request {
-                header,
-                statement: reader.read_required(&Table::Statement.build_sequence_key(sequence))?,
-            });
+            io::Result::Ok((sequence, RecentRequest::load(&reader, sequence)?))
+        });
+        let later_requests = (recent.by_sequence.iter())
+            .filter(|(_, request)| request.outcome.is_none())
+            .map(|(sequence, request)| Ok((*sequence, request.clone())));
+        for entry in indexed_requests.chain(later_requests) {
+            let (sequence, pending) = entry?;
             working_set.handle_event(StoreEvent::Accepted {
                 sequence,
-                request,
-                origin,
+                request: pending.request,
+                origin: pending.origin.as_deref().cloned(),
             });
         }
 

@@ -1,10 +1,13 @@
 mod damaged_files;
 mod running_time;
+mod segments;
 
 use std::{fs, path::Path, sync::Arc};
 
 use frostproof_protocol::*;
-use frostproof_replication::{AppliedPosition, SnapshotSink, SnapshotSource, StateMachine};
+use frostproof_replication::{
+    AppliedPosition, SnapshotSink, SnapshotSource, StateMachine, ValueStore,
+};
 use frostproof_store::*;
 
 fn parse_name(text: &str) -> Name {
@@ -592,53 +595,6 @@ fn damaged_sealed_journal_is_refused_or_leaves_a_prefix() {
             );
         }
     }
-}
-
-#[cfg(feature = "bulk-load")]
-#[test]
-fn bulk_load_equals_applied_commands() {
-    let create_entry = |sequence: u64| {
-        let group = ["a", "b", "c"][sequence as usize % 3];
-        let request = create_request(group, &sequence.to_string(), b"payload");
-        let Command::Finish { mut outcome, .. } = create_finish(&request, sequence as u8) else {
-            unreachable!()
-        };
-        if sequence.is_multiple_of(7) {
-            outcome.result = RequestResult::Refused {
-                code: RefusalCode::DeadlineExceeded,
-                detail: String::new(),
-            };
-        }
-        (
-            Request::clone(&request),
-            create_origin(sequence as u8 % 3),
-            outcome,
-        )
-    };
-    let commands = (0..50)
-        .map(create_entry)
-        .flat_map(|(request, origin, outcome)| {
-            let request_id = request.header.id;
-            let finish = Command::Finish {
-                request_id,
-                outcome,
-            };
-            let request = request.into();
-            [Command::Accept { request, origin }, finish]
-        });
-    let ((_first, mut applied), (_second, mut loaded)) = (open_store(), open_store());
-    apply(&mut applied, &Vec::from_iter(commands));
-    loaded.load_finished_requests(50, create_entry).unwrap();
-    apply(&mut loaded, &[]);
-    let [expected, actual] = [&mut applied, &mut loaded].map(|store| {
-        // The second batch records the current first pending sequence.
-        apply(store, &[]);
-        let (snapshot, mut bytes) = (store.create_snapshot().unwrap(), Vec::new());
-        snapshot.write_to(&mut bytes).unwrap();
-        bytes
-    });
-    assert!(expected == actual, "the snapshots differ");
-    assert!(loaded.load_finished_requests(1, create_entry).is_err());
 }
 
 #[test]

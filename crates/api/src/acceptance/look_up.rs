@@ -40,9 +40,14 @@ pub struct LookUp {
 }
 
 pub struct LookUpResult {
-    pub(super) priority: Priority,
+    /// Of the look-up that has ended. `None` for an [`ArchiveLookUp`].
+    pub(super) priority: Option<Priority>,
     pub(super) answers: Vec<(AnswerSlot, Answer)>,
+    archived_requests: Vec<WaitingRequest>,
 }
+
+/// Repeated requests whose outcomes are in the object store. The next look-up does not wait for it.
+pub(crate) struct ArchiveLookUp(Vec<WaitingRequest>);
 
 /// One look-up of each priority runs at a time. The requests that arrive meanwhile share the next
 /// one, and its read barrier.
@@ -105,21 +110,66 @@ impl LookUp {
             let check = get_reader().and_then(|reader| check_token(reader, &rejected.token_hash));
             (rejected.slot, check.and(Err(rejected.problem)))
         });
-        let answers = self.waiting_requests.into_iter().map(|waiting| {
-            let answer = get_reader().and_then(|reader| waiting.find_answer(reader, manifest));
+        let (mut answers, mut archived_requests) = (Vec::from_iter(rejections), Vec::new());
+        for waiting in self.waiting_requests {
+            match get_reader().and_then(|reader| waiting.find_answer(reader, manifest)) {
+                Err(problem) if problem.needs_archive => archived_requests.push(waiting),
+                answer => answers.push((waiting.slot, answer)),
+            }
+        }
+        LookUpResult {
+            priority: Some(self.priority),
+            answers,
+            archived_requests,
+        }
+    }
+}
+
+impl LookUpResult {
+    /// A caller whose store has an archive must run the result.
+    pub(crate) fn take_archive_look_up(&mut self) -> Option<ArchiveLookUp> {
+        Some(ArchiveLookUp(mem::take(&mut self.archived_requests)))
+            .filter(|look_up| !look_up.0.is_empty())
+    }
+}
+
+impl ArchiveLookUp {
+    /// `get_reader` is called for each request, and may stop waiting for the object store.
+    pub(crate) fn run<'a>(
+        self,
+        get_reader: impl Fn() -> &'a StoreReader,
+        manifest: &Manifest,
+    ) -> LookUpResult {
+        let answers = (self.0.into_iter()).map(|waiting| {
+            let answer = waiting.find_answer(get_reader(), manifest);
             (waiting.slot, answer)
         });
         LookUpResult {
-            priority: self.priority,
-            answers: rejections.chain(answers).collect(),
+            priority: None,
+            answers: answers.collect(),
+            archived_requests: Vec::new(),
         }
     }
 }
 
 impl WaitingRequest {
     fn find_answer(&self, reader: &StoreReader, manifest: &Manifest) -> Answer {
-        let stored = reader.get_request(&self.id)?;
+        let stored = reader.get_request(&self.id);
         let token_check = check_token(reader, &self.token_hash);
+        // A conflict shows without the request's segment.
+        if stored.is_err()
+            && let Some(summary) = reader.get_request_summary(&self.id)?
+        {
+            token_check.clone()?;
+            if summary.statement_hash != self.statement_hash {
+                let detail = format!(
+                    "the idempotency key was used in group {} with different content",
+                    summary.group
+                );
+                return Err(Problem::new(ErrorCode::IdempotencyKeyReused, detail));
+            }
+        }
+        let stored = stored?;
         match (stored, self.proposed.as_deref()) {
             // This call's own command is stored, so its token was valid after the call began.
             (Some(mut stored), Some((header, origin)))

@@ -44,7 +44,7 @@ use crate::{AdmissionLimits, group_binding::create_mismatch_problem, problem::Pr
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(5);
 
 /// A request that is durable (D1).
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Acknowledged {
     pub header: RequestHeader,
     /// `None` if release 0.1.0 accepted the request.
@@ -213,7 +213,9 @@ impl<Call> Acceptor<Call> {
     }
 
     pub fn handle_look_up(&mut self, result: LookUpResult) {
-        self.look_ups.end_look_up(result.priority);
+        if let Some(priority) = result.priority {
+            self.look_ups.end_look_up(priority);
+        }
         for (slot, answer) in result.answers {
             self.calls.set_answer(slot, answer);
         }

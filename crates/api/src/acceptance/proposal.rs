@@ -217,7 +217,8 @@ impl Proposal {
                     token_id: token.id.clone(),
                 },
                 group,
-                is_stored: is_large_payload && matches!(reader.get_request(&id), Ok(Some(_))),
+                is_stored: is_large_payload
+                    && matches!(reader.get_request_summary(&id), Ok(Some(_))),
                 token_hash: token.token_hash,
             }
         };

@@ -174,10 +174,7 @@ impl Submission {
     /// retention has deleted that request since.
     pub(crate) fn reject_finished_requests(&mut self, reader: &StoreReader) {
         for submitted in self.requests.iter_mut().flatten() {
-            if submitted.may_be_stored
-                && let Ok(Some(stored)) = reader.get_request(&submitted.id)
-                && stored.outcome.is_some()
-            {
+            if submitted.may_be_stored && matches!(reader.is_finished(&submitted.id), Ok(true)) {
                 let detail = "the request with this idempotency key was deleted during the call";
                 submitted.reject_request(&Problem::from_unavailable(detail));
             }

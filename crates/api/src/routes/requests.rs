@@ -101,15 +101,20 @@ async fn build_response(
         let statement = Some(pending.statement.clone());
         return Ok(RequestView::new(state, request, statement, has_envelope).into_response());
     }
-    let state = state.clone();
-    jobs.build_large_response(caller.token.token_hash, move || {
-        let statement = state.reader.get_statement(sequence)?;
+    let (reader, state) = (&state.reader, state.clone());
+    jobs.build_large_response(caller.token.token_hash, reader, move |reader| {
+        let statement = reader.get_statement(sequence)?;
         // Retention deletes the statement of a refused request, and keeps its tombstone.
         let result = request.outcome.as_ref().map(|outcome| &outcome.result);
         if statement.is_none() && !matches!(result, Some(RequestResult::Refused { .. })) {
             return Err(create_not_found(&request.header.id.to_string()));
         }
-        Ok(RequestView::new(&state, request, statement, has_envelope))
+        Ok(RequestView::new(
+            &state,
+            request.clone(),
+            statement,
+            has_envelope,
+        ))
     })
     .await
 }
@@ -289,24 +294,26 @@ pub(super) async fn list_requests(
             RequestState::Refused => frostproof_store::RequestState::Refused,
         }),
     };
-    jobs.build_list_response(caller.token.token_hash, move || {
-        let page =
-            state
-                .reader
-                .list_requests(&filter, query.cursor, page_size, &caller.token.scope)?;
-        let manifest = state.get_manifest();
-        let items = (page.items.into_iter()).map(|status| {
-            Ok(RequestView::new(
-                &state,
-                Acknowledged::from_stored(status, &manifest)?,
-                None,
-                false,
-            ))
-        });
-        Ok(Json(Page {
-            items: items.collect::<Result<_, Problem>>()?,
-            next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),
-        }))
-    })
+    jobs.build_request_list(
+        caller.token.token_hash,
+        &state.reader.clone(),
+        move |reader| {
+            let page =
+                reader.list_requests(&filter, query.cursor, page_size, &caller.token.scope)?;
+            let manifest = state.get_manifest();
+            let items = (page.items.into_iter()).map(|status| {
+                Ok(RequestView::new(
+                    &state,
+                    Acknowledged::from_stored(status, &manifest)?,
+                    None,
+                    false,
+                ))
+            });
+            Ok(Json(Page {
+                items: items.collect::<Result<_, Problem>>()?,
+                next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),
+            }))
+        },
+    )
     .await
 }

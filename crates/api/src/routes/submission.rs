@@ -70,17 +70,17 @@ pub(super) async fn get_submission(
     Path(id): Path<String>,
 ) -> Result<Response, Problem> {
     let stored = load_request(&state, &caller, &id).await?;
-    jobs.build_large_response(caller.token.token_hash, move || {
-        let statement = state.reader.get_statement(stored.sequence)?;
+    jobs.build_large_response(caller.token.token_hash, &state.reader, move |reader| {
+        let statement = reader.get_statement(stored.sequence)?;
         let mut view = statement
             .map(SubmissionView::from_statement)
             .unwrap_or_default();
-        view.token_id = stored.origin.map(|origin| origin.token_id);
+        view.token_id = (stored.origin.as_ref()).map(|origin| origin.token_id.clone());
         if let Some(token_id) = &view.token_id {
             // In this order, so that a concurrent revocation hides no name.
-            if let Some(token) = state.reader.find_token(token_id) {
+            if let Some(token) = reader.find_token(token_id) {
                 view.token_name = Some(token.name.clone());
-            } else if let Some(token) = state.reader.find_revoked_token(token_id)? {
+            } else if let Some(token) = reader.find_revoked_token(token_id)? {
                 view.token_name = Some(token.record.name);
                 view.token_revoked_at_unix_ms = Some(token.revoked_at_unix_ms);
             }

@@ -56,8 +56,9 @@ async fn delayed_cancellation_neither_refuses_nor_returns_a_later_request_with_t
     let reuse_key = async {
         barrier.wait().await;
         cluster.sign_request(&id);
-        cluster.commit_command(Command::PruneBySequence {
+        cluster.commit_command(Command::PruneExpired {
             end_sequence: u64::MAX,
+            policy_revision: 0,
         });
         submit_request(&leader.client, "key").await;
         barrier.wait().await;

@@ -240,8 +240,9 @@ async fn status_reports_whether_retention_has_deleted_a_request() {
     cluster.sign_request(get_id(&reply.expect_status(202)));
     let fetch_status = async || leader.client.get("/v1/status").await.expect_status(200);
     assert_eq!(fetch_status().await["has_deleted_requests"], false);
-    cluster.commit_command(Command::PruneBySequence {
+    cluster.commit_command(Command::PruneExpired {
         end_sequence: u64::MAX,
+        policy_revision: 0,
     });
     assert_eq!(fetch_status().await["has_deleted_requests"], true);
 }
@@ -258,8 +259,9 @@ async fn lagging_gateway_never_answers_from_a_deleted_request_whose_key_was_reus
         cluster.sign_request(get_id(&deleted));
         // The follower applies the outcome, and renews its lease.
         follower.client.get("/v1/tokens").await.expect_status(200);
-        cluster.commit_command(Command::PruneBySequence {
+        cluster.commit_command(Command::PruneExpired {
             end_sequence: u64::MAX,
+            policy_revision: 0,
         });
         let request = submit(&leader, "new").await.expect_status(202);
         let cancel_path = format!("/v1/requests/{}/cancel", get_id(&request));

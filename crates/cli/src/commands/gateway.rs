@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow};
-use frostproof_gateway::{self as gateway, BackupSummary, Config};
+use anyhow::{Context, Result, anyhow, ensure};
+use frostproof_gateway::{self as gateway, BackupOptions, BackupSummary, Config};
 use frostproof_node::output::check_complete_output;
 use frostproof_node::wait_for_shutdown;
 use jiff::Timestamp;
@@ -37,9 +37,26 @@ pub enum GatewayCommand {
     Backup {
         #[command(flatten)]
         node: NodeArguments,
-        /// The new file; its directory needs room for the trial restore too
-        #[arg(long, value_name = "FILE")]
+        /// A directory of incremental backups, or a new file that holds everything
+        #[arg(long, value_name = "PATH")]
         output: PathBuf,
+        /// Also read the segments that the directory already has, and replace the damaged ones
+        #[arg(long)]
+        verify_all: bool,
+        /// Continue without the data of segments that the gateway cannot supply
+        #[arg(long)]
+        skip_lost_segments: bool,
+    },
+    /// Replace missing or damaged segments and objects from a backup, through the running gateway
+    Repair {
+        #[command(flatten)]
+        node: NodeArguments,
+        /// A file from `gateway backup`
+        #[arg(long, value_name = "FILE")]
+        from: PathBuf,
+        /// The segments to check, as errors name them; without any, it reads all
+        #[arg(value_name = "SEGMENT")]
+        numbers: Vec<u64>,
     },
     /// Create a new cluster from a backup and print its admin token; run it on one stopped, empty gateway
     Restore {
@@ -85,14 +102,52 @@ impl GatewayCommand {
                 print_admin_token(&gateway::initialize(Config::load(node.config)?)?)?;
                 eprintln!("Created the cluster. Store this admin token: it is shown only once.");
             }
-            Self::Backup { node, output } => {
+            Self::Backup {
+                node,
+                output,
+                verify_all,
+                skip_lost_segments,
+            } => {
                 let config = Config::load(node.config)?;
+                let options = BackupOptions {
+                    verifies_all_segments: verify_all,
+                    skips_lost_segments: skip_lost_segments,
+                };
                 let result = tokio::select! {
                     () = wait_for_shutdown() => Err(anyhow!("interrupted by a signal")),
-                    result = gateway::write_backup(&config, &output) => result,
+                    result = gateway::write_backup_with(&config, &output, options) => result,
                 };
-                let content = describe_backup(&result.context("cannot write the backup")?)?;
-                eprintln!("Wrote and verified {}: {content}.", output.display());
+                let report = result.context("cannot write the backup")?;
+                let content = describe_backup(&report.summary)?;
+                eprintln!("Wrote and verified {}: {content}.", report.path.display());
+                if report.segment_count > 0 {
+                    eprintln!(
+                        "Copied {} of its {} segments.",
+                        report.copied_count, report.segment_count
+                    );
+                }
+                if report.lost_count > 0 {
+                    eprintln!("It lacks the data of {} segments.", report.lost_count);
+                }
+            }
+            Self::Repair {
+                node,
+                from,
+                numbers,
+            } => {
+                let result =
+                    gateway::repair_segments(&Config::load(node.config)?, &from, &numbers).await;
+                let report =
+                    result.with_context(|| format!("cannot repair from {}", from.display()))?;
+                eprintln!(
+                    "Checked {} segments, and repaired {}.",
+                    report.checked_count, report.repaired_count
+                );
+                ensure!(
+                    report.lost_numbers.is_empty(),
+                    "the backup has no intact copy of the segments {:?}",
+                    report.lost_numbers
+                );
             }
             Self::Restore {
                 node,

@@ -97,12 +97,12 @@ impl Judgement {
         if is_within(self.group.max_payload_bytes.max(PayloadLimit::default())) {
             return Ok(true);
         }
-        let statement = match self.reader.get_request(&package.request_id)? {
-            Some(request) if request.header.group == *self.group.get_id() => {
-                self.reader.get_statement(request.sequence)?
+        let statement_bytes = match self.reader.get_request_summary(&package.request_id)? {
+            Some(request) if request.group == *self.group.get_id() => {
+                self.reader.get_statement_bytes(request.sequence)?
             }
             _ => None,
         };
-        Ok(statement.is_some_and(|statement| is_within(PayloadLimit(statement.get_size_bytes()))))
+        Ok(statement_bytes.is_some_and(|size_bytes| is_within(PayloadLimit(size_bytes))))
     }
 }

@@ -1,391 +1,334 @@
-//! Backups of a running cluster, and their restoration as a new one. A backup is a snapshot stream.
+//! Backups of a running cluster, and the repair of lost segments from one.
 
 use std::{
+    collections::HashSet,
     fs::{self, File},
-    io::{self, Read},
-    os::unix::fs::MetadataExt,
-    path::Path,
+    io::{self, BufWriter, Read, Seek, SeekFrom, Write},
+    path::{Path, PathBuf},
     sync::{Arc, Weak},
 };
 
 use anyhow::{Context, bail, ensure};
-use frostproof_api::{create_admin_token_command, generate_token};
-use frostproof_node::{get_unix_ms, lock_data_directory};
-use frostproof_protocol::{Manifest, SigningKey};
-use frostproof_provision::{ManifestUpdate, load_signing_key, read_loaded_serial};
-use frostproof_replication::{
-    ReplicaConfig, SnapshotSink, SnapshotSource, StateMachine, Witnesses,
-};
-use frostproof_store::{COMMAND_VERSION, Command, EditionCommands, Store, StoreReader};
+use bytes::Bytes;
+use frostproof_node::get_unix_ms;
+use frostproof_replication::OperatorClient;
+use frostproof_store::{BackupFile, BackupSegments, BackupSummary, SegmentRecord};
+use futures::{StreamExt, TryStreamExt, stream};
 use tempfile::NamedTempFile;
-use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 
-use super::{
-    edition_files::EditionFiles,
-    operator::connect_to_gateway,
-    retention::RUNNING_TIME_FILE_NAME,
-    setup::{
-        LOG_DIRECTORY_NAME, STATE_DIRECTORY_NAME, build_replica_config, list_peers,
-        load_replica_config,
-    },
-    staging::{StagingDirectory, list_staging_directories},
-    witness_links::WitnessLinks,
-};
-use crate::{Config, Edition};
+use super::{operator::connect_to_gateway, staging::StagingDirectory};
+use crate::Config;
 
-/// The log's name in the staging directory, once the restore lacks only the renames into `data_dir`.
-const RESTORED_LOG_DIRECTORY_NAME: &str = "restored-log";
+/// Of the backups in a directory.
+const EXTENSION: &str = "backup";
+const LOCK_FILE_NAME: &str = "lock";
+const SEGMENTS_IN_FLIGHT: usize = 4;
 
-pub struct BackupSummary {
-    pub request_count: u64,
-    /// When the newest request was accepted.
-    pub last_request_unix_ms: Option<u64>,
+#[derive(Clone, Copy, Default)]
+pub struct BackupOptions {
+    /// Also reads the segments that the directory already has, and replaces the damaged ones.
+    pub verifies_all_segments: bool,
+    /// Of a segment whose data the gateway cannot supply, stores only the index file.
+    pub skips_lost_segments: bool,
 }
 
-impl BackupSummary {
-    fn read(reader: &StoreReader) -> io::Result<Self> {
-        let totals = reader.get_totals();
-        let last_request =
-            reader.get_request_by_sequence(totals.accepted_count.saturating_sub(1))?;
-        Ok(Self {
-            request_count: totals.accepted_count - totals.pruned_count,
-            last_request_unix_ms: last_request.map(|request| request.header.accepted_at_unix_ms),
+pub struct BackupReport {
+    pub path: PathBuf,
+    pub summary: BackupSummary,
+    pub segment_count: usize,
+    pub copied_count: usize,
+    pub lost_count: usize,
+}
+
+#[derive(Default)]
+pub struct RepairReport {
+    pub checked_count: usize,
+    pub repaired_count: usize,
+    /// The segments that the backup cannot supply either.
+    pub lost_numbers: Vec<u64>,
+}
+
+/// A snapshot stream in a temporary file.
+struct State {
+    file: NamedTempFile,
+    log_index: u64,
+    records: Vec<SegmentRecord>,
+}
+
+/// Like [`write_backup_with`], with the default options.
+pub async fn write_backup(config: &Config, output_path: &Path) -> anyhow::Result<BackupSummary> {
+    Ok(
+        write_backup_with(config, output_path, BackupOptions::default())
+            .await?
+            .summary,
+    )
+}
+
+/// Writes everything that was acknowledged before the call to the new file `output_path`, or adds a
+/// backup to that directory and copies only the segments that it lacks. The file appears only after its
+/// state has been restored into a temporary store. Dropping the future removes the temporary files, at
+/// the latest when the runtime shuts down.
+pub async fn write_backup_with(
+    config: &Config,
+    output_path: &Path,
+    options: BackupOptions,
+) -> anyhow::Result<BackupReport> {
+    let is_incremental = output_path.is_dir();
+    let (directory, _lock) = match is_incremental {
+        true => (output_path.to_owned(), Some(lock_directory(output_path)?)),
+        false => {
+            ensure!(
+                !output_path.try_exists()?,
+                "{} already exists",
+                output_path.display()
+            );
+            (std::path::absolute(output_path)?.with_file_name(""), None)
+        }
+    };
+    let staging = StagingDirectory::create_in(&directory)?;
+    let segments = Arc::new(BackupSegments::open(if is_incremental {
+        &directory
+    } else {
+        staging.get_path()
+    })?);
+    let client = connect_to_gateway(config).await?;
+    let (state, copied_count, lost_count) =
+        copy_state_and_segments(&client, &staging, &segments, options).await?;
+    let path = match is_incremental {
+        true => directory.join(format!("{}.{EXTENSION}", format_time(get_unix_ms())?)),
+        false => output_path.to_owned(),
+    };
+
+    let caller = Arc::new(());
+    let mut file = CancellableFile {
+        file: state.file.reopen()?,
+        caller: Arc::downgrade(&caller),
+    };
+    let finish_backup = move || {
+        let (index, summary) =
+            BackupFile::restore_state(&mut file, &staging.get_path().join("trial"))
+                .context("the trial restore failed")?;
+        ensure!(
+            index == Some(state.log_index),
+            "the trial restore ends at log index {index:?}, expected {}",
+            state.log_index
+        );
+        if !is_incremental {
+            file.file.seek(SeekFrom::End(0))?;
+            let mut writer = BufWriter::new(file);
+            segments.move_files_to(&state.records, &mut writer)?;
+            writer.flush()?;
+        }
+        state.file.as_file().sync_all()?;
+        state.file.persist_noclobber(&path)?;
+        File::open(&directory)?.sync_all()?;
+        if is_incremental && let Err(error) = remove_unused_segments(&directory, &segments) {
+            frostproof_node::eprintln!("Removed no segments that earlier backups used: {error:#}");
+        }
+        Ok(BackupReport {
+            path,
+            summary,
+            segment_count: state.records.len(),
+            copied_count,
+            lost_count,
         })
+    };
+    spawn_blocking(finish_backup).await?
+}
+
+/// Reads the segments with `numbers`, or all, through the running gateway, and gives it the backup's
+/// copy of each that is missing or damaged. The gateway then replaces the object in its archive.
+pub async fn repair_segments(
+    config: &Config,
+    backup_path: &Path,
+    numbers: &[u64],
+) -> anyhow::Result<RepairReport> {
+    let backup = BackupFile::open(backup_path).context("cannot read it as a backup")?;
+    let client = connect_to_gateway(config).await?;
+    let mut records = copy_state(&client, &StagingDirectory::create_in(&config.data_dir)?)
+        .await?
+        .records;
+    records.retain(|record| numbers.is_empty() || numbers.contains(&record.get_name().number));
+    if let Some(number) = (numbers.iter()).find(|number| {
+        !records
+            .iter()
+            .any(|record| record.get_name().number == **number)
+    }) {
+        bail!("the gateway has no segment {number}");
+    }
+    let mut report = RepairReport {
+        checked_count: records.len(),
+        ..Default::default()
+    };
+    for record in records {
+        let file = client.read_value(record.build_data_key()).await?;
+        if file.is_some_and(|file| record.verify_data(&file).is_ok()) {
+            continue;
+        }
+        match backup.read_data_file(&record) {
+            Ok(file) => {
+                client.repair_value(record.build_data_key(), file).await?;
+                report.repaired_count += 1;
+            }
+            Err(_) => report.lost_numbers.push(record.get_name().number),
+        }
+    }
+    Ok(report)
+}
+
+/// Returns the numbers of copied and of lost segments too. Retention may delete a segment before it is
+/// copied, so one counts as lost only if a later state still has it.
+async fn copy_state_and_segments(
+    client: &OperatorClient,
+    staging: &StagingDirectory,
+    segments: &Arc<BackupSegments>,
+    options: BackupOptions,
+) -> anyhow::Result<(State, usize, usize)> {
+    let (mut copied_count, mut failed_names) = (0, HashSet::new());
+    loop {
+        let state = copy_state(client, staging).await?;
+        let missing = segments.list_missing(&state.records, options.verifies_all_segments)?;
+        copied_count += missing.len();
+        let failed: Vec<_> = stream::iter(missing)
+            .map(|record| async {
+                let key = record.build_data_key();
+                let is_copied = copy_file(
+                    client,
+                    segments,
+                    &record,
+                    key,
+                    BackupSegments::add_data_file,
+                )
+                .await?;
+                anyhow::Ok((!is_copied).then_some(record))
+            })
+            .buffer_unordered(SEGMENTS_IN_FLIGHT)
+            .try_filter_map(async |record| Ok(record))
+            .try_collect()
+            .await?;
+        copied_count -= failed.len();
+        let (lost, new): (Vec<_>, Vec<_>) = failed
+            .into_iter()
+            .partition(|record| failed_names.contains(&record.get_name()));
+        for record in &lost {
+            let key = record.build_index_key();
+            ensure!(
+                options.skips_lost_segments
+                    && copy_file(
+                        client,
+                        segments,
+                        record,
+                        key,
+                        BackupSegments::add_index_file
+                    )
+                    .await?,
+                "the gateway cannot supply segment {}, and its log names the cause: check its object store, use another \
+                 gateway, run `frostproof gateway repair`, or pass --skip-lost-segments",
+                record.get_name().number
+            );
+        }
+        if new.is_empty() {
+            return Ok((state, copied_count, lost.len()));
+        }
+        failed_names.extend(new.iter().map(SegmentRecord::get_name));
     }
 }
 
-/// Writes everything that was acknowledged before the call to the new file `output_path`. The file
-/// appears only after it has been restored into a temporary store. Dropping the future removes the
-/// temporary files, at the latest when the runtime shuts down.
-pub async fn write_backup(config: &Config, output_path: &Path) -> anyhow::Result<BackupSummary> {
-    ensure!(
-        !output_path.try_exists()?,
-        "{} already exists",
-        output_path.display()
-    );
-    let directory = std::path::absolute(output_path)?.with_file_name("");
-    let staging = StagingDirectory::create_in(&directory)?;
+async fn copy_state(client: &OperatorClient, staging: &StagingDirectory) -> anyhow::Result<State> {
     let file = NamedTempFile::new_in(staging.get_path())?;
-    let client = connect_to_gateway(config).await?;
-    let expected_index = client.write_snapshot(file.reopen()?).await?;
-
-    let (caller, output_path) = (Arc::new(()), output_path.to_owned());
-    let mut reader = CancellableReader {
+    let log_index = client.write_snapshot(file.reopen()?).await?;
+    let caller = Arc::new(());
+    let mut reader = CancellableFile {
         file: file.reopen()?,
         caller: Arc::downgrade(&caller),
     };
-    let verify_backup = move || {
-        let store =
-            install_backup(&mut reader, staging.get_path()).context("the trial restore failed")?;
-        let index = store.get_applied_position()?.map(|position| position.index);
-        ensure!(
-            index == Some(expected_index),
-            "the trial restore ends at log index {index:?}, expected {expected_index}"
-        );
-        file.as_file().sync_all()?;
-        file.persist_noclobber(output_path)?;
-        File::open(&directory)?.sync_all()?;
-        Ok(BackupSummary::read(&store.get_reader())?)
+    let records = spawn_blocking(move || BackupFile::read_records(&mut reader)).await??;
+    Ok(State {
+        file,
+        log_index,
+        records,
+    })
+}
+
+/// Returns false if the gateway has no intact file.
+async fn copy_file(
+    client: &OperatorClient,
+    segments: &Arc<BackupSegments>,
+    record: &SegmentRecord,
+    key: Bytes,
+    add_file: fn(&BackupSegments, &SegmentRecord, &Bytes) -> io::Result<()>,
+) -> anyhow::Result<bool> {
+    let Some(file) = client.read_value(key).await? else {
+        return Ok(false);
     };
-    tokio::task::spawn_blocking(verify_backup).await?
+    let (segments, record) = (segments.clone(), record.clone());
+    match spawn_blocking(move || add_file(&segments, &record, &file)).await? {
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(false),
+        result => Ok(result.map(|()| true)?),
+    }
+}
+
+/// Removes nothing unless it can read each file that may be a backup, whatever its name.
+fn remove_unused_segments(directory: &Path, segments: &BackupSegments) -> anyhow::Result<()> {
+    let mut names = HashSet::new();
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.is_file()
+            && (path
+                .extension()
+                .is_some_and(|extension| extension == EXTENSION)
+                || BackupFile::has_tag(&path)?)
+        {
+            let records = BackupFile::read_records(&mut File::open(&path)?)
+                .with_context(|| path.display().to_string())?;
+            names.extend(records.iter().map(SegmentRecord::get_name));
+        }
+    }
+    Ok(segments.remove_files_except(&names)?)
+}
+
+fn lock_directory(directory: &Path) -> anyhow::Result<File> {
+    let lock = File::create(directory.join(LOCK_FILE_NAME))?;
+    (lock.try_lock())
+        .with_context(|| format!("another backup is writing to {}", directory.display()))?;
+    Ok(lock)
+}
+
+/// The names sort by time.
+fn format_time(unix_ms: u64) -> anyhow::Result<String> {
+    Ok(jiff::Timestamp::from_millisecond(unix_ms as i64)?
+        .strftime("%Y%m%dT%H%M%S%.3fZ")
+        .to_string())
 }
 
 /// Fails once `caller` is dropped.
-struct CancellableReader {
+struct CancellableFile {
     file: File,
     caller: Weak<()>,
 }
 
-impl Read for CancellableReader {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+impl CancellableFile {
+    fn get_file(&mut self) -> io::Result<&mut File> {
         match self.caller.strong_count() {
             0 => Err(io::Error::other("the backup was cancelled")),
-            _ => self.file.read(buffer),
+            _ => Ok(&mut self.file),
         }
     }
 }
 
-fn install_backup(file: &mut dyn Read, store_directory: &Path) -> io::Result<Store> {
-    let mut store = Store::open(store_directory)?;
-    let mut sink = store.create_snapshot_sink()?;
-    sink.read_from(file)?;
-    store.install_snapshot(sink)?;
-    Ok(store)
-}
-
-/// Creates a cluster from `source`, which is a backup or a stopped gateway's data directory.
-/// Refuses its pending requests, and returns its only token, an admin token. Run it on one stopped gateway without data.
-pub async fn restore_backup(
-    config: &Config,
-    source: &Path,
-) -> anyhow::Result<(String, BackupSummary)> {
-    restore_source(config, source, false).await
-}
-
-/// Like [`restore_backup`]. With `accepts_data_loss`, a directory need not have a complete log.
-pub async fn restore_source(
-    config: &Config,
-    source: &Path,
-    accepts_data_loss: bool,
-) -> anyhow::Result<(String, BackupSummary)> {
-    let data_dir = &config.data_dir;
-    let _lock = lock_data_directory(data_dir)?;
-    // The state is first: without its log it is still of the new cluster, and has no old token.
-    let names = [STATE_DIRECTORY_NAME, LOG_DIRECTORY_NAME];
-    for name in names {
-        ensure!(
-            !data_dir.join(name).try_exists()?,
-            "{} is not empty: move it aside first",
-            data_dir.display()
-        );
+impl Read for CancellableFile {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.get_file()?.read(buffer)
     }
-    let node_key = load_signing_key(&config.key_file)?;
-    let (file_manifest, mut replica_config) = load_replica_config(config, &node_key)?;
-    let staging = StagingDirectory::create_in(data_dir)?;
-    let [caller_uid, owner_uid] =
-        [staging.get_path(), data_dir].map(|path| path.metadata().map(|metadata| metadata.uid()));
-    check_user(caller_uid?, owner_uid?)?;
-    let [state_directory, log_directory] = names.map(|name| staging.get_path().join(name));
-    replica_config.data_dir = log_directory;
-    let store = if source.is_dir() {
-        for name in names {
-            if name == LOG_DIRECTORY_NAME && !source.join(name).try_exists()? {
-                continue;
-            }
-            copy_directory(&source.join(name), &staging.get_path().join(name))
-                .with_context(|| format!("cannot copy its directory {name}"))?;
-        }
-        // If the source has lost requests, the new cluster reuses their sequences.
-        let running_time_path = replica_config.data_dir.join(RUNNING_TIME_FILE_NAME);
-        if running_time_path.try_exists()? {
-            fs::remove_file(running_time_path)?;
-        }
-        ensure!(
-            frostproof_replication::has_complete_log(&replica_config)? || accepts_data_loss,
-            "its log is missing, damaged or was being recovered, so it may lack acknowledged requests: \
-             use another gateway's directory or a backup, or pass --accept-data-loss"
-        );
-        let mut store = Store::open(&state_directory)?;
-        // Verifies the checksum of each record, and the totals.
-        store.create_snapshot()?.write_to(&mut io::sink())?;
-        store
-    } else {
-        install_backup(&mut File::open(source)?, &state_directory)
-            .context("cannot read it as a complete backup")?
-    };
-
-    let (reader, admin_token) = (store.get_reader(), generate_token());
-    let manifest = select_edition(config, &reader, file_manifest)?;
-    let replica_config = ReplicaConfig {
-        data_dir: replica_config.data_dir,
-        ..build_replica_config(config, &manifest, list_peers(&manifest), node_key.clone())?
-    };
-    let mut edition_result = Ok(());
-    let create_commands = || {
-        let edition_commands =
-            create_edition_commands(&reader, &manifest).unwrap_or_else(|error| {
-                edition_result = Err(error);
-                None
-            });
-        let revocations = (reader.list_tokens().into_iter()).map(|token| Command::ArchiveToken {
-            token_hash: token.token_hash,
-            unix_ms: get_unix_ms(),
-        });
-        [
-            Command::RaiseCommandVersion(COMMAND_VERSION),
-            create_admin_token_command(&admin_token),
-        ]
-        .into_iter()
-        .chain(revocations)
-        .chain(
-            edition_commands
-                .into_iter()
-                .flat_map(EditionCommands::into_sequence),
-        )
-        .chain([Command::RefusePending {
-            unix_ms: get_unix_ms(),
-        }])
-        .map(|command| command.encode())
-        .collect()
-    };
-    let reported_incarnation = ask_witnesses(config, &node_key, manifest.clone()).await?;
-    frostproof_replication::restore(
-        &replica_config,
-        store,
-        reported_incarnation,
-        create_commands,
-    )
-    .await?;
-    edition_result?;
-    // Before the command version allows editions, they reach no log.
-    let serial = manifest.get_document().serial;
-    if let Some(loaded_serial) = read_loaded_serial(source).filter(|loaded| *loaded > serial) {
-        bail!(
-            "the manifest has serial {serial}, but its gateway has loaded serial {loaded_serial}: install the latest manifest on every gateway"
-        );
-    }
-    let summary = BackupSummary::read(&reader)?;
-    // Closes the store.
-    drop(reader);
-    install_restored_directories(staging, data_dir)?;
-    Ok((admin_token, summary))
 }
 
-/// Returns the edition in `reader` if it is later than `file_manifest`, and records it in `data_dir`.
-fn select_edition(
-    config: &Config,
-    reader: &StoreReader,
-    file_manifest: Arc<Manifest>,
-) -> anyhow::Result<Arc<Manifest>> {
-    let serial = file_manifest.get_document().serial;
-    let Some(stored) = reader
-        .read_edition()?
-        .filter(|stored| stored.head.serial > serial)
-    else {
-        return Ok(file_manifest);
-    };
-    let files = EditionFiles::new(config);
-    let edition = Edition::from_committed(&stored, &[], files.load_registry_keys())
-        .with_context(|| describe_earlier_manifest(serial, stored.head.serial))?;
-    files.record_edition(&ManifestUpdate {
-        current: file_manifest,
-        delivered: Some(edition.manifest),
-    })
-}
-
-/// Returns the commands that commit `manifest`, unless the source has. Its log may end with a later edition.
-fn create_edition_commands(
-    reader: &StoreReader,
-    manifest: &Arc<Manifest>,
-) -> anyhow::Result<Option<EditionCommands>> {
-    let (stored, serial) = (reader.read_edition()?, manifest.get_document().serial);
-    if let Some(stored) = stored.as_ref().filter(|stored| stored.head.serial > serial) {
-        bail!(describe_earlier_manifest(serial, stored.head.serial));
-    }
-    Ok(Edition::from(manifest.clone()).create_commands(stored.as_ref()))
-}
-
-fn describe_earlier_manifest(serial: u64, committed_serial: u64) -> String {
-    format!(
-        "the manifest has serial {serial}, but the cluster had reached serial {committed_serial}: install the latest manifest on every gateway"
-    )
-}
-
-fn install_restored_directories(staging: StagingDirectory, data_dir: &Path) -> anyhow::Result<()> {
-    let [state, log, restored_log] = [
-        STATE_DIRECTORY_NAME,
-        LOG_DIRECTORY_NAME,
-        RESTORED_LOG_DIRECTORY_NAME,
-    ]
-    .map(|name| staging.get_path().join(name));
-    rename_durably(&log, &restored_log)?;
-    let result = rename_durably(&state, &data_dir.join(STATE_DIRECTORY_NAME))
-        .and_then(|()| rename_durably(&restored_log, &data_dir.join(LOG_DIRECTORY_NAME)));
-    if result.is_err() && !state.exists() {
-        staging.keep();
-        return result.context(
-            "the state is installed: repair the disk, start the gateway to complete the restore, and run `frostproof gateway recover-token`",
-        );
-    }
-    Ok(result?)
-}
-
-/// Installs the log of a restore that was killed after it had installed the state. The caller holds
-/// the lock of `data_dir`.
-pub(super) fn finish_interrupted_restore(data_dir: &Path) -> io::Result<()> {
-    let [state, log] = [STATE_DIRECTORY_NAME, LOG_DIRECTORY_NAME].map(|name| data_dir.join(name));
-    if !state.try_exists()? || log.try_exists()? {
-        return Ok(());
-    }
-    for staging in list_staging_directories(data_dir)? {
-        let restored_log = staging.join(RESTORED_LOG_DIRECTORY_NAME);
-        if restored_log.exists() && !staging.join(STATE_DIRECTORY_NAME).try_exists()? {
-            tracing::warn!(
-                "completing an interrupted restore; `frostproof gateway recover-token` prints an admin token"
-            );
-            return rename_durably(&restored_log, &log);
-        }
-    }
-    Ok(())
-}
-
-fn rename_durably(source: &Path, target: &Path) -> io::Result<()> {
-    fs::rename(source, target)?;
-    File::open(std::path::absolute(target)?.with_file_name(""))?.sync_all()
-}
-
-/// An earlier manifest could make a stolen key a voter again, and the restored log lacks the editions
-/// that followed it. Returns the highest incarnation of the witnesses' checkpoints.
-async fn ask_witnesses(
-    config: &Config,
-    node_key: &SigningKey,
-    manifest: Arc<Manifest>,
-) -> anyhow::Result<u64> {
-    let witnesses = WitnessLinks::new(node_key, &config.key_file, watch::channel(manifest).1);
-    // A separate cluster may be prepared beside a running gateway, or on another machine. A checkpoint
-    // that is missed here stops the restored cluster once it is reported.
-    if let Err(error) = witnesses.collect_reports(node_key, config.listen).await {
-        frostproof_node::eprintln!(
-            "Cannot ask the signers and coordinators for their checkpoints on listen {}: {error}",
-            config.listen
-        );
-    }
-    witnesses
-        .get_reported_incarnation()
-        .map_err(anyhow::Error::msg)
-}
-
-/// The gateway's user could not write the files that root creates in its directory.
-fn check_user(caller_uid: u32, owner_uid: u32) -> anyhow::Result<()> {
-    ensure!(
-        caller_uid != 0 || owner_uid == 0,
-        "data_dir belongs to the user with uid {owner_uid}: run this command as that user, not as root"
-    );
-    Ok(())
-}
-
-/// The copy is durable on return.
-fn copy_directory(source: &Path, target: &Path) -> io::Result<()> {
-    fs::create_dir(target)?;
-    for entry in fs::read_dir(source)? {
-        let entry = entry?;
-        let copy_path = target.join(entry.file_name());
-        if entry.path().is_dir() {
-            copy_directory(&entry.path(), &copy_path)?;
-        } else {
-            let mut copy = File::create(copy_path)?;
-            io::copy(&mut File::open(entry.path())?, &mut copy)?;
-            copy.sync_all()?;
-        }
-    }
-    File::open(target)?.sync_all()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn start_completes_a_restore_whose_last_rename_failed() {
-        let directory = tempfile::tempdir().unwrap();
-        let (data_dir, log) = (directory.path(), directory.path().join(LOG_DIRECTORY_NAME));
-        let staging = StagingDirectory::create_in(data_dir).unwrap();
-        for name in [STATE_DIRECTORY_NAME, LOG_DIRECTORY_NAME] {
-            fs::create_dir_all(staging.get_path().join(name).join("marker")).unwrap();
-        }
-        // A directory cannot replace a file.
-        fs::write(&log, "").unwrap();
-        install_restored_directories(staging, data_dir).unwrap_err();
-        fs::remove_file(&log).unwrap();
-        finish_interrupted_restore(data_dir).unwrap();
-        assert!(log.join("marker").exists());
+impl Write for CancellableFile {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.get_file()?.write(buffer)
     }
 
-    #[test]
-    fn root_cannot_restore_into_the_directory_of_another_user() {
-        assert!(check_user(0, 1000).is_err());
-        for (caller_uid, owner_uid) in [(0, 0), (1000, 1000), (1000, 0)] {
-            check_user(caller_uid, owner_uid).unwrap();
-        }
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

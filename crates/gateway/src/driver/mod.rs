@@ -12,8 +12,10 @@ mod link_events;
 mod operator;
 mod peer_links;
 mod peers;
+mod restore;
 mod retention;
 mod scrub;
+mod segments;
 mod setup;
 mod staging;
 mod state_metrics;
@@ -33,7 +35,7 @@ use frostproof_node::{
 use frostproof_protocol::{Manifest, PublicKey, get_public_key, wire::MAX_FRAME_BYTES};
 use frostproof_provision::load_signing_key;
 use frostproof_replication::Replica;
-use frostproof_store::{Scrubber, Store};
+use frostproof_store::{Scrubber, SegmentMaintenance, Store};
 use frostproof_transport::{Authorizer, Identity, LinkOptions, spawn_listener};
 use prometheus_client::registry::Registry;
 use tokio::{
@@ -41,8 +43,11 @@ use tokio::{
     sync::watch,
 };
 
-pub use self::backup::{BackupSummary, restore_backup, restore_source, write_backup};
+pub use self::backup::{
+    BackupOptions, BackupReport, RepairReport, repair_segments, write_backup, write_backup_with,
+};
 pub use self::operator::{declare_lost, recover_admin_token, skip_witnesses};
+pub use self::restore::{restore_backup, restore_source};
 #[cfg(feature = "bulk-load")]
 pub use self::setup::import_commands;
 pub use self::setup::{initialize, initialize_with_token};
@@ -68,7 +73,7 @@ pub fn run(config: Config, hooks: impl Hooks<Gateway>) -> anyhow::Result<()> {
     disable_core_dumps().context("cannot disable core dumps")?;
     raise_open_file_limit().context("cannot raise the open file limit")?;
     let _lock = lock_data_directory(&config.data_dir)?;
-    backup::finish_interrupted_restore(&config.data_dir)?;
+    restore::finish_interrupted_restore(&config.data_dir)?;
     staging::remove_abandoned_directories(&config.data_dir)?;
     let default_worker_threads =
         std::thread::available_parallelism()?.min(MAX_DEFAULT_WORKER_THREADS);
@@ -107,10 +112,11 @@ async fn serve(
             config.data_dir.display()
         )
     };
-    let store =
-        Store::open(&config.data_dir.join(STATE_DIRECTORY_NAME)).with_context(describe_failure)?;
+    let archive = setup::create_archive(&config)?;
+    let store = Store::open_with_archive(&config.data_dir.join(STATE_DIRECTORY_NAME), archive)
+        .with_context(describe_failure)?;
     let reader = store.get_reader();
-    let scrubber = Scrubber::new(&store);
+    let (scrubber, maintenance) = (Scrubber::new(&store), SegmentMaintenance::new(&store));
     let mut damage = pin!(store.wait_for_damage());
     let files = EditionFiles::new(&config);
     let build_config =
@@ -201,6 +207,9 @@ async fn serve(
     }));
     let scrub = scrub::ScrubTask::new(scrubber, replica.clone(), &mut registry);
     tokio::spawn(scrub.run(reader.get_totals().accepted_count));
+    let segments =
+        segments::SegmentTasks::new(maintenance, replica.clone(), reader.clone(), &mut registry);
+    tokio::spawn(segments.run());
     let registry = Arc::new(registry);
     let _metrics_server = match config.metrics_listen {
         Some(listen) => {

@@ -1,10 +1,11 @@
-//! Reads all stored values in the background, and replaces a damaged one with a peer's copy.
+//! Reads the value log in the background, and replaces a damaged one with a peer's copy.
 
 use std::{io, iter, time::Duration};
 
 use bytes::Bytes;
 use frostproof_replication::Replica;
 use frostproof_store::Scrubber;
+use futures::{StreamExt, TryStreamExt, stream};
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
@@ -12,9 +13,11 @@ use prometheus_client::{
 use tokio::{task::spawn_blocking, time::sleep};
 
 const READ_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
-const PASS_INTERVAL: Duration = Duration::from_hours(24);
+pub(super) const PASS_INTERVAL: Duration = Duration::from_hours(24);
 /// Between passes, while a value is damaged or after an error.
-const RETRY_INTERVAL: Duration = Duration::from_secs(60);
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_secs(60);
+const CONNECTION_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const REPAIRS_IN_FLIGHT: usize = 8;
 
 pub(super) struct ScrubTask {
     scrubber: Scrubber,
@@ -47,6 +50,7 @@ impl ScrubTask {
     /// The first pass starts at a random sequence below `end_sequence`, so that a gateway that
     /// restarts more often than a pass lasts still verifies every value.
     pub(super) async fn run(self, end_sequence: u64) {
+        self.repair_awaited_values().await;
         let _ = (self
             .replica
             .watch_status()
@@ -61,6 +65,23 @@ impl ScrubTask {
                 _ => sleep(RETRY_INTERVAL).await,
             }
         }
+    }
+
+    /// Returns once the store can apply commands.
+    async fn repair_awaited_values(&self) {
+        while let keys @ [_, ..] = &self.scrubber.list_awaited_keys()[..] {
+            self.damaged_values.set(keys.len() as i64);
+            let repairs = stream::iter(keys.to_vec()).map(|key| self.repair_value(key));
+            if repairs
+                .buffer_unordered(REPAIRS_IN_FLIGHT)
+                .try_collect::<()>()
+                .await
+                .is_err()
+            {
+                sleep(CONNECTION_RETRY_INTERVAL).await;
+            }
+        }
+        self.damaged_values.set(0);
     }
 
     /// Returns the number of values that stay damaged.
@@ -85,20 +106,24 @@ impl ScrubTask {
                 (self.damaged_values).set(damaged_count.max(self.damaged_values.get()));
             }
             sequence = step.end_sequence;
-            sleep(Duration::from_secs_f64(
-                step.size_bytes as f64 / READ_BYTES_PER_SECOND,
-            ))
-            .await;
+            pace_read(step.size_bytes).await;
         }
     }
 
     async fn repair_value(&self, key: Bytes) -> io::Result<()> {
-        let value = (self.replica.fetch_value(key.clone()).await)
-            .ok_or_else(|| io::Error::other("no connected gateway has an intact copy"))?;
-        let scrubber = self.scrubber.clone();
-        spawn_blocking(move || scrubber.repair_value(&key, &value)).await??;
+        if !self.replica.repair_value(key).await {
+            return Err(io::Error::other("no connected gateway has an intact copy"));
+        }
         self.repaired_values.inc();
         tracing::warn!("replaced a damaged value with a peer's copy; check this disk");
         Ok(())
     }
+}
+
+/// Waits for the time that the scrub may spend on `size_bytes`.
+pub(super) async fn pace_read(size_bytes: u64) {
+    sleep(Duration::from_secs_f64(
+        size_bytes as f64 / READ_BYTES_PER_SECOND,
+    ))
+    .await;
 }

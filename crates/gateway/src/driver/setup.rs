@@ -8,9 +8,10 @@ use frostproof_node::lock_data_directory;
 use frostproof_protocol::{FormerGateway, Hash, Manifest, PublicKey, SigningKey, get_public_key};
 use frostproof_provision::{load_node_manifest, load_signing_key};
 use frostproof_replication::{Peer, ReplicaConfig, ReplicaSettings};
-use frostproof_store::{COMMAND_VERSION, Command, Store};
+use frostproof_store::{Archive, COMMAND_VERSION, Command, Store};
 
 use super::peers::{RegistryVerifier, check_peer_addresses, convert_gateways};
+use crate::ArchiveConfig;
 use crate::Config;
 
 pub(super) const STATE_DIRECTORY_NAME: &str = "state";
@@ -45,19 +46,25 @@ pub fn initialize_with_token(config: Config, admin_token: &str) -> anyhow::Resul
 }
 
 /// Applies encoded store commands to a cluster that was created here and never started.
-/// `prepare_store` runs first, on the empty store.
 #[cfg(feature = "bulk-load")]
 pub async fn import_commands(
     config: Config,
-    prepare_store: impl FnOnce(&mut Store) -> std::io::Result<()>,
     batches: impl Iterator<Item = Vec<bytes::Bytes>>,
 ) -> anyhow::Result<()> {
     let _lock = lock_data_directory(&config.data_dir)?;
     let node_key = load_signing_key(&config.key_file)?;
     let (_, replica_config) = load_replica_config(&config, &node_key)?;
-    let mut store = Store::open(&config.data_dir.join(STATE_DIRECTORY_NAME))?;
-    prepare_store(&mut store)?;
+    let store = Store::open(&config.data_dir.join(STATE_DIRECTORY_NAME))?;
     Ok(frostproof_replication::import_commands(&replica_config, store, batches).await?)
+}
+
+pub(super) fn create_archive(config: &Config) -> anyhow::Result<Option<Archive>> {
+    (config
+        .archive
+        .as_ref()
+        .map(ArchiveConfig::create_archive)
+        .transpose())
+    .context("invalid [archive]")
 }
 
 /// Fails unless the manifest on disk lists this gateway.

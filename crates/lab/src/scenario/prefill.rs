@@ -1,7 +1,6 @@
 //! A long history of finished requests: writes it into the gateways' stores, and times reads of it.
 //!
-//! Most requests are written as sorted tables. The newest take the store's ordinary write path,
-//! so that its upper levels are as full as in a real history. Nothing is signed: the signatures are random bytes.
+//! The requests take the store's ordinary write path, but not the log. Nothing is signed: the signatures are random bytes.
 
 use std::{fs::File, sync::Arc, time::Instant};
 
@@ -13,11 +12,11 @@ use frostproof_protocol::{
     wire::AttemptSummary,
 };
 use frostproof_store::{
-    Command, Outcome, Request, RequestHeader, RequestOrigin, RequestResult, Store,
-    derive_request_id,
+    Command, Outcome, Request, RequestHeader, RequestOrigin, RequestResult, derive_request_id,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rand_distr::Zipf;
+use rayon::prelude::*;
 
 use super::{Figures, definition::Prefill};
 use crate::{
@@ -25,9 +24,7 @@ use crate::{
     load::{PAYLOAD_TYPE, build_payload},
 };
 
-const BATCH_REQUEST_COUNT: u64 = 200;
-/// One request in this many takes the write path.
-const WRITE_PATH_DIVISOR: u64 = 25;
+const BATCH_REQUEST_COUNT: u64 = 2000;
 const READ_COUNT_PER_GATEWAY: usize = 300;
 /// The history starts on 2026-01-01 and has one request per millisecond.
 const FIRST_UNIX_MS: u64 = 1_767_225_600_000;
@@ -73,7 +70,8 @@ impl<'a> History<'a> {
         let started_at = Instant::now();
         let create_batch = |first_sequence| {
             (first_sequence..request_count.min(first_sequence + BATCH_REQUEST_COUNT))
-                .flat_map(|sequence| {
+                .into_par_iter()
+                .flat_map_iter(|sequence| {
                     let (request, origin, outcome) = self.create_request(sequence);
                     let request_id = request.header.id;
                     let finish = Command::Finish {
@@ -88,15 +86,11 @@ impl<'a> History<'a> {
                 })
                 .collect()
         };
-        let bulk_count = request_count - request_count / WRITE_PATH_DIVISOR;
-        let load_tables = |store: &mut Store| {
-            store.load_finished_requests(bulk_count, |sequence| self.create_request(sequence))
-        };
-        let batches = (bulk_count..request_count)
+        let batches = (0..request_count)
             .step_by(BATCH_REQUEST_COUNT as usize)
             .map(create_batch);
         let config = frostproof_gateway::Config::load(&first.config)?;
-        frostproof_gateway::import_commands(config, load_tables, batches).await?;
+        frostproof_gateway::import_commands(config, batches).await?;
         eprintln!("stored them in {:.0?}", started_at.elapsed());
         for gateway in gateways.filter(|node| node.config.exists()) {
             copy_directory(&first.data_dir, &gateway.data_dir).await?;

@@ -166,6 +166,10 @@ pub(crate) enum OperatorRequest {
         accepts_data_loss: bool,
     },
     SkipWitnesses,
+    RepairValue {
+        key: Bytes,
+        value: Bytes,
+    },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -271,6 +271,9 @@ impl RequestServer {
             OperatorRequest::WaitForBarrier => {
                 (self.barriers.wait_for_barrier().await).map_err(CallError::from_failure)
             }
+            OperatorRequest::RepairValue { key, value } => {
+                repair::repair_value(&self.storage.applier, key, value).await
+            }
             OperatorRequest::SkipWitnesses => {
                 self.cold_start.skip_wait();
                 Ok(())

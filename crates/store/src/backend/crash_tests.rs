@@ -94,7 +94,10 @@ fn store_with_two_checkpoints_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let keys = [3, 900].map(|index| Table::Checkpoint.build_sequence_key(index));
     let batch = WriteBatch::from_iter(keys.map(|key| (key, Some(Bytes::new()))));
-    (DiskBackend::open(directory.path()).unwrap().write(batch)).unwrap();
+    (DiskBackend::open(directory.path(), None)
+        .unwrap()
+        .write(batch))
+    .unwrap();
     let error = crate::Store::open(directory.path()).err().unwrap();
     let expected = "writes between log indexes 3 and 900 are missing";
     assert!(error.to_string().contains(expected), "{error}");

@@ -14,25 +14,29 @@ use bytes::Bytes;
 use tokio::sync::watch;
 
 use super::{
-    Backend, Entries, Order, WriteBatch,
+    Backend, Entries, Order, ScrubStep, WriteBatch,
     engine::EngineView,
     generation::Generation,
-    locator_page::is_paged,
-    write_buffer::{SortedChanges, overlay_changes},
+    write_buffer::{Changes, overlay_changes},
 };
-use crate::keys::{Key, get_state_range};
+use crate::{
+    keys::{Key, get_state_range},
+    segments::{Archive, SegmentStore},
+};
 
 pub struct DiskBackend {
     directory: PathBuf,
     current: RwLock<Arc<Generation>>,
     next_number: AtomicU64,
     damage: DamageReporter,
+    /// Shared by all generations, so a snapshot brings only the missing ones.
+    segments: Option<Arc<SegmentStore>>,
 }
 
 /// Files are read on demand, so damage shows in whichever read first meets it. Writes happen
 /// in the background, so their failures are reported here too.
 #[derive(Clone, Default)]
-pub(super) struct DamageReporter(watch::Sender<Option<String>>);
+pub(crate) struct DamageReporter(watch::Sender<Option<String>>);
 
 impl DamageReporter {
     pub(super) fn check_write(&self, result: io::Result<()>) -> io::Result<()> {
@@ -44,7 +48,7 @@ impl DamageReporter {
         })
     }
 
-    fn check_read<T>(&self, result: io::Result<T>) -> io::Result<T> {
+    pub(crate) fn check_read<T>(&self, result: io::Result<T>) -> io::Result<T> {
         result.inspect_err(|error| {
             if error.kind() == io::ErrorKind::InvalidData {
                 self.0.send_replace(Some(error.to_string()));
@@ -57,14 +61,22 @@ impl DamageReporter {
 #[derive(Clone)]
 pub(crate) struct DiskView {
     range: Range<Key>,
-    buffered_changes: SortedChanges,
+    buffered_changes: Changes,
     engine_view: EngineView,
     generation: Arc<Generation>,
     damage: DamageReporter,
 }
 
 impl DiskBackend {
-    pub(crate) fn open(directory: &Path) -> io::Result<Self> {
+    pub(crate) fn open(directory: &Path, archive: Option<Archive>) -> io::Result<Self> {
+        let mut backend = Self::open_without_segments(directory)?;
+        let segments = SegmentStore::open(directory, archive, backend.damage.clone())?;
+        backend.segments = Some(Arc::new(segments));
+        Ok(backend)
+    }
+
+    /// For a state that is only loaded, to verify it.
+    pub(crate) fn open_without_segments(directory: &Path) -> io::Result<Self> {
         let damage = DamageReporter::default();
         let generation = Generation::open_current(directory, &damage)?;
         Ok(Self {
@@ -72,7 +84,14 @@ impl DiskBackend {
             next_number: AtomicU64::new(generation.number + 1),
             current: RwLock::new(Arc::new(generation)),
             damage,
+            segments: None,
         })
+    }
+
+    pub(crate) fn compact_index(&self) -> io::Result<()> {
+        let generation = self.get_generation();
+        generation.write_buffer.flush()?;
+        generation.engine.compact_index()
     }
 
     pub(crate) fn create_view(&self) -> DiskView {
@@ -139,20 +158,20 @@ impl Backend for DiskBackend {
     fn write(&self, writes: WriteBatch) -> io::Result<()> {
         self.get_generation().write_buffer.write(writes)
     }
+
+    fn verify_values(&self, sequence: u64) -> io::Result<Option<ScrubStep>> {
+        self.get_generation().engine.verify_values(sequence)
+    }
+
+    fn get_segments(&self) -> Option<&Arc<SegmentStore>> {
+        self.segments.as_ref()
+    }
 }
 
 impl DiskView {
     /// Reports the damage if `result` shows any.
     pub(crate) fn check_read<T>(&self, result: io::Result<T>) -> io::Result<T> {
         self.damage.check_read(result)
-    }
-
-    /// Reads a record of the value log. Damage is left to this gateway's own scrub.
-    pub(crate) fn read_value(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
-        match is_paged(key) {
-            true => self.generation.engine.get(key),
-            false => Ok(None),
-        }
     }
 
     pub(crate) fn persist(&self) -> io::Result<()> {

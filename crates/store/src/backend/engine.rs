@@ -42,6 +42,7 @@ const LEVEL_0_TABLE_COUNT: u8 = 8;
 const TABLE_BYTES: u64 = 4 << 20;
 /// A scan reads the smaller values of a locator page together, and each larger one when it is due.
 const MAX_READ_AHEAD_VALUE_BYTES: u32 = 64 << 10;
+const MAX_VERIFIED_AT_ONCE_BYTES: u64 = 4 << 20;
 /// Its id, its group and its token.
 const INDEX_ENTRIES_PER_REQUEST: usize = 3;
 
@@ -94,7 +95,7 @@ impl Engine {
             .keyspace(KEYSPACE_NAME, create_keyspace_options)
             .map_err(io::Error::other)?;
         let segments = keyspace
-            .range(get_prefix_range(Table::Segment.get_prefix()))
+            .range(get_prefix_range(Table::ValueSegment.get_prefix()))
             .map(|guard| {
                 let (key, usage) = guard.into_inner().map_err(convert_read_error)?;
                 Ok((parse_sequence(&key) as u32, borsh::from_slice(&usage)?))
@@ -211,7 +212,7 @@ impl Engine {
         let is_before_segments = |entry: &io::Result<(Key, _)>| {
             !entry
                 .as_ref()
-                .is_ok_and(|(key, _)| key[0] > Table::Segment as u8)
+                .is_ok_and(|(key, _)| key[0] > Table::ValueSegment as u8)
         };
         entries
             .peeking_take_while(is_before_segments)
@@ -252,6 +253,12 @@ impl Engine {
         self.keyspace.flush(false).map_err(io::Error::other)
     }
 
+    /// Rewrites the whole index, which drops its deleted entries.
+    pub(super) fn compact_index(&self) -> io::Result<()> {
+        self.persist()?;
+        self.keyspace.major_compact().map_err(io::Error::other)
+    }
+
     #[cfg(test)]
     pub(super) fn count_sealed_memtables(&self) -> usize {
         self.keyspace.sealed_memtable_count()
@@ -271,8 +278,20 @@ impl Engine {
             damaged_keys: Vec::new(),
         };
         for page_key in PAGED_TABLES.map(|table| table.build_sequence_key(last_sequence)) {
-            for (key, locator) in self.read_page(&page_key)?.list_records(&page_key) {
-                step.size_bytes += u64::from(locator.length);
+            let records = self
+                .read_page(&page_key)?
+                .list_records(&page_key)
+                .collect_vec();
+            let size_bytes: u64 = records
+                .iter()
+                .map(|(_, locator)| u64::from(locator.length))
+                .sum();
+            step.size_bytes += size_bytes;
+            if size_bytes <= MAX_VERIFIED_AT_ONCE_BYTES && self.values.read_values(&records).is_ok()
+            {
+                continue;
+            }
+            for (key, locator) in records {
                 match self.values.read_values(&[(key.clone(), locator)]) {
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                         step.damaged_keys.push(Bytes::copy_from_slice(&key));
@@ -355,7 +374,7 @@ impl EngineView {
             let view = &self;
             let (key, value) = guard.into_inner().map_err(convert_read_error)?;
             if !is_paged(&key) {
-                let entry = (key[0] != Table::Segment as u8)
+                let entry = (key[0] != Table::ValueSegment as u8)
                     .then(|| (Key::from_slice(&key), Bytes::from_owner(value)));
                 return Ok(Either::Left(entry.map(Ok).into_iter()));
             }
@@ -407,7 +426,7 @@ fn find_page_key(key: &[u8]) -> Option<Key> {
 }
 
 fn build_segment_key(segment: u32) -> Key {
-    Table::Segment.build_sequence_key(segment.into())
+    Table::ValueSegment.build_sequence_key(segment.into())
 }
 
 pub(super) fn convert_read_error(error: fjall::Error) -> io::Error {

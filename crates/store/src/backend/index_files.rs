@@ -95,7 +95,7 @@ fn list_journals(directory: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 /// A missing directory is empty.
-pub(super) fn list_directory(directory: &Path) -> io::Result<Vec<PathBuf>> {
+pub(crate) fn list_directory(directory: &Path) -> io::Result<Vec<PathBuf>> {
     match fs::read_dir(directory) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
         entries => entries?.map(|entry| Ok(entry?.path())).collect(),

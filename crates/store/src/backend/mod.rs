@@ -19,7 +19,7 @@ mod value_log;
 mod version_1;
 mod write_buffer;
 
-use std::{io, iter::Rev, ops::Range, path::Path};
+use std::{io, iter::Rev, ops::Range, path::Path, sync::Arc};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -28,12 +28,13 @@ use itertools::Either;
 use rustix::io::Errno;
 
 pub use disk::DiskBackend;
-pub(crate) use disk::DiskView;
+pub(crate) use disk::{DamageReporter, DiskView};
 pub(crate) use generation::Generation;
+pub(crate) use index_files::list_directory;
 pub use memory::MemoryBackend;
 pub use scrub::{ScrubStep, Scrubber};
 
-use crate::keys::Key;
+use crate::{keys::Key, segments::SegmentStore};
 
 /// `None` deletes the key.
 pub type WriteBatch = HashMap<Key, Option<Bytes>>;
@@ -61,6 +62,15 @@ pub trait Backend: Send + Sync + 'static {
     fn scan(&self, range: Range<Key>, order: Order) -> Entries;
     /// Atomic, and not yet durable on return.
     fn write(&self, batch: WriteBatch) -> io::Result<()>;
+    /// Verifies the first stored requests from about `sequence` on, and reports no damage. Returns
+    /// `None` after the last.
+    fn verify_values(&self, _sequence: u64) -> io::Result<Option<ScrubStep>> {
+        Ok(None)
+    }
+    /// `None` for a store that has only tables.
+    fn get_segments(&self) -> Option<&Arc<SegmentStore>> {
+        None
+    }
 }
 
 impl dyn Backend {
@@ -79,14 +89,14 @@ pub(crate) fn create_corruption_error(cause: impl std::fmt::Display) -> io::Erro
 }
 
 /// Whether the process lacks a resource. Any other failure of a read, such as EIO, is damage.
-fn is_transient(error: &io::Error) -> bool {
+pub(crate) fn is_transient(error: &io::Error) -> bool {
     matches!(
         Errno::from_io_error(error),
         Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM)
     )
 }
 
-fn convert_file_error(path: &Path, error: io::Error) -> io::Error {
+pub(crate) fn convert_file_error(path: &Path, error: io::Error) -> io::Error {
     match is_transient(&error) {
         true => error,
         false => create_corruption_error(format_args!("{}: {error}", path.display())),

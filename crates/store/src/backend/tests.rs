@@ -82,7 +82,7 @@ fn random_operations_match_the_memory_backend() {
         tables[rng.random_range(0..tables.len())].build_sequence_key(rng.random_range(0..200))
     };
     let directory = tempfile::tempdir().unwrap();
-    let mut disk = DiskBackend::open(directory.path()).unwrap();
+    let mut disk = DiskBackend::open(directory.path(), None).unwrap();
     let memory = MemoryBackend::default();
     for step in 0..300 {
         let (earlier_view, earlier_entries) = (disk.create_view(), read_all(&memory));
@@ -111,7 +111,7 @@ fn random_operations_match_the_memory_backend() {
 
         if step % 29 == 0 {
             drop(disk);
-            disk = DiskBackend::open(directory.path()).unwrap();
+            disk = DiskBackend::open(directory.path(), None).unwrap();
         } else if step % 41 == 0 {
             let entries = read_all(&disk).into_iter();
             replace_entries(&disk, entries.map(|(key, value)| (key, value.into())));
@@ -132,7 +132,7 @@ fn random_operations_match_the_memory_backend() {
 #[test]
 fn segment_is_removed_after_its_last_value_and_its_last_reader() {
     let directory = tempfile::tempdir().unwrap();
-    let backend = DiskBackend::open(directory.path()).unwrap();
+    let backend = DiskBackend::open(directory.path(), None).unwrap();
     write_statements(&backend, 0..130, Some(LARGE_VALUE_BYTES));
     let segments = list_segments(directory.path());
     assert_eq!(segments.len(), 3);
@@ -151,7 +151,7 @@ fn segment_is_removed_after_its_last_value_and_its_last_reader() {
     // A crash before the removal leaves the file.
     drop(backend);
     fs::write(&segments[0], b"dead").unwrap();
-    let backend = DiskBackend::open(directory.path()).unwrap();
+    let backend = DiskBackend::open(directory.path(), None).unwrap();
     assert_eq!(read_all(&backend).len(), 4);
     write_statements(&backend, 127..131, None);
     // The view that persisted the deletions was a reader too.
@@ -162,7 +162,7 @@ fn segment_is_removed_after_its_last_value_and_its_last_reader() {
 #[test]
 fn values_that_a_crash_left_without_their_locators_are_overwritten() {
     let directory = tempfile::tempdir().unwrap();
-    let open_backend = || DiskBackend::open(directory.path()).unwrap();
+    let open_backend = || DiskBackend::open(directory.path(), None).unwrap();
     write_statements(&open_backend(), 0..3, Some(100));
     let segment = list_segments(directory.path()).remove(0);
     modify_file(&segment, |bytes| bytes.extend([0xff; 1000]));
@@ -180,7 +180,7 @@ fn values_that_a_crash_left_without_their_locators_are_overwritten() {
 #[test]
 fn corrupted_value_fails_its_read() {
     let directory = tempfile::tempdir().unwrap();
-    let backend = DiskBackend::open(directory.path()).unwrap();
+    let backend = DiskBackend::open(directory.path(), None).unwrap();
     write_statements(&backend, 0..3, Some(100));
     modify_file(&list_segments(directory.path())[0], |bytes| bytes[150] ^= 1);
     assert!(backend.get(&build_statement_key(0)).unwrap().is_some());
@@ -191,7 +191,7 @@ fn corrupted_value_fails_its_read() {
 fn corrupted_index_table_fails_its_read() {
     let directory = tempfile::tempdir().unwrap();
     let build_key = |sequence| Table::RequestId.build_sequence_key(sequence);
-    let backend = DiskBackend::open(directory.path()).unwrap();
+    let backend = DiskBackend::open(directory.path(), None).unwrap();
     let entries = (0..10_000).map(|sequence| (build_key(sequence), vec![0; 8]));
     replace_entries(&backend, entries);
     let tables = list_files(
@@ -202,7 +202,7 @@ fn corrupted_index_table_fails_its_read() {
     // The id filter's scan has put the intact block into the cache.
     drop(backend);
     modify_file(&tables[0], |bytes| bytes[100] ^= 1);
-    let backend = DiskBackend::open(directory.path()).unwrap();
+    let backend = DiskBackend::open(directory.path(), None).unwrap();
     assert_damage_is_reported(&backend, &build_key(0));
 }
 
@@ -214,12 +214,12 @@ fn short_or_missing_segment_is_refused() {
     ];
     for damage in damages {
         let directory = tempfile::tempdir().unwrap();
-        let backend = DiskBackend::open(directory.path()).unwrap();
+        let backend = DiskBackend::open(directory.path(), None).unwrap();
         write_statements(&backend, 0..3, Some(100));
         damage(&list_segments(directory.path())[0]);
         assert_damage_is_reported(&backend, &build_statement_key(2));
         drop(backend);
-        let error = DiskBackend::open(directory.path()).err().unwrap();
+        let error = DiskBackend::open(directory.path(), None).err().unwrap();
         assert!(error.to_string().contains("values/0000000000"), "{error}");
     }
 }
@@ -254,7 +254,7 @@ fn version_1_is_converted_whole_after_an_interrupted_conversion() {
             keyspace.insert(&**key, &**value).unwrap();
         }
     }
-    assert!(DiskBackend::open(directory.path()).is_err());
+    assert!(DiskBackend::open(directory.path(), None).is_err());
     let current_path = directory.path().join("CURRENT");
     fs::write(&current_path, "frostproof-store-v1 4\n").unwrap();
     let partial_path = directory.path().join("generation-5/index");
@@ -263,7 +263,7 @@ fn version_1_is_converted_whole_after_an_interrupted_conversion() {
 
     for _ in 0..2 {
         assert_eq!(
-            read_all(&DiskBackend::open(directory.path()).unwrap()),
+            read_all(&DiskBackend::open(directory.path(), None).unwrap()),
             expected
         );
         assert_eq!(
@@ -273,7 +273,7 @@ fn version_1_is_converted_whole_after_an_interrupted_conversion() {
         assert!(!directory.path().join("generation-4").exists());
     }
     fs::write(&current_path, "frostproof-store-v3 5\n").unwrap();
-    assert!(DiskBackend::open(directory.path()).is_err());
+    assert!(DiskBackend::open(directory.path(), None).is_err());
     assert!(partial_path.exists());
 }
 
@@ -287,7 +287,7 @@ fn empty_version_1_store_is_converted_and_keeps_later_writes() {
         database,
     ));
     fs::write(directory.path().join("CURRENT"), "frostproof-store-v1 0\n").unwrap();
-    let open_backend = || DiskBackend::open(directory.path()).unwrap();
+    let open_backend = || DiskBackend::open(directory.path(), None).unwrap();
     assert_eq!(read_all(&open_backend()), []);
     write_statements(&open_backend(), 0..3, Some(100));
     assert_eq!(read_all(&open_backend()).len(), 3);
@@ -296,7 +296,7 @@ fn empty_version_1_store_is_converted_and_keeps_later_writes() {
 #[test]
 fn reads_succeed_while_segments_are_removed_and_generations_are_replaced() {
     let directory = tempfile::tempdir().unwrap();
-    let backend = DiskBackend::open(directory.path()).unwrap();
+    let backend = DiskBackend::open(directory.path(), None).unwrap();
     let check_value = |key: &[u8], value: Bytes| {
         assert_eq!(value.len(), LARGE_VALUE_BYTES);
         assert_eq!(value.last(), key.last());
@@ -328,13 +328,13 @@ fn reads_succeed_while_segments_are_removed_and_generations_are_replaced() {
 #[test]
 fn store_with_a_missing_or_wrong_current_file_is_refused_and_kept() {
     let directory = tempfile::tempdir().unwrap();
-    let backend = DiskBackend::open(directory.path()).unwrap();
+    let backend = DiskBackend::open(directory.path(), None).unwrap();
     write_statements(&backend, 0..3, Some(100));
     let expected = read_all(&backend);
     drop(backend);
     let current_path = directory.path().join("CURRENT");
     let read_error = || {
-        DiskBackend::open(directory.path())
+        DiskBackend::open(directory.path(), None)
             .err()
             .unwrap()
             .to_string()
@@ -358,7 +358,7 @@ fn store_with_a_missing_or_wrong_current_file_is_refused_and_kept() {
 
     fs::write(&current_path, "frostproof-store-v2 0\n").unwrap();
     assert_eq!(
-        read_all(&DiskBackend::open(directory.path()).unwrap()),
+        read_all(&DiskBackend::open(directory.path(), None).unwrap()),
         expected
     );
 }
@@ -370,7 +370,10 @@ fn interrupted_creation_of_a_store_is_repeated() {
     fs::create_dir_all(&index_path).unwrap();
     fs::create_dir(directory.path().join("generation-0/values")).unwrap();
     fs::write(index_path.join("version"), b"partial").unwrap();
-    assert_eq!(read_all(&DiskBackend::open(directory.path()).unwrap()), []);
+    assert_eq!(
+        read_all(&DiskBackend::open(directory.path(), None).unwrap()),
+        []
+    );
 }
 
 #[test]
@@ -378,12 +381,12 @@ fn tables_on_both_sides_of_the_segment_table_are_ingested_and_scanned() {
     let directory = tempfile::tempdir().unwrap();
     let keys = [
         build_statement_key(1),
-        Key::from_slice(&[Table::Segment as u8 + 1, 7]),
+        Key::from_slice(&[Table::ValueSegment as u8 + 1, 7]),
     ];
-    let backend = DiskBackend::open(directory.path()).unwrap();
+    let backend = DiskBackend::open(directory.path(), None).unwrap();
     replace_entries(&backend, keys.iter().map(|key| (key.clone(), vec![9])));
     drop(backend);
-    let entries = read_all(&DiskBackend::open(directory.path()).unwrap());
+    let entries = read_all(&DiskBackend::open(directory.path(), None).unwrap());
     assert_eq!(entries, keys.map(|key| (key, Bytes::from_static(&[9]))));
 }
 
@@ -426,7 +429,7 @@ fn id_filter_keeps_ingested_written_and_recovered_ids() {
 #[test]
 fn unreadable_segment_is_reported_as_damage() {
     let directory = tempfile::tempdir().unwrap();
-    let backend = DiskBackend::open(directory.path()).unwrap();
+    let backend = DiskBackend::open(directory.path(), None).unwrap();
     write_statements(&backend, 0..3, Some(100));
     let segment = &list_segments(directory.path())[0];
     fs::remove_file(segment).unwrap();
@@ -446,7 +449,7 @@ async fn failed_background_write_is_reported_without_a_further_write() {
     ];
     for (removed_path, key) in cases {
         let directory = tempfile::tempdir().unwrap();
-        let backend = DiskBackend::open(directory.path()).unwrap();
+        let backend = DiskBackend::open(directory.path(), None).unwrap();
         fs::remove_dir(directory.path().join(removed_path)).unwrap();
         // Larger than a memtable.
         let value = vec![1; 6 * LARGE_VALUE_BYTES].into();
@@ -461,7 +464,7 @@ async fn failed_background_write_is_reported_without_a_further_write() {
 #[test]
 fn scan_reads_large_values_one_at_a_time() {
     let directory = tempfile::tempdir().unwrap();
-    let backend = DiskBackend::open(directory.path()).unwrap();
+    let backend = DiskBackend::open(directory.path(), None).unwrap();
     write_statements(&backend, 0..3, Some(LARGE_VALUE_BYTES));
     let mut entries = backend.scan(get_state_range(), Order::Ascending);
     assert!(entries.next().unwrap().is_ok());

@@ -32,7 +32,8 @@ const MAX_BUFFERED_BYTES: usize = 32 << 20;
 /// Writes a batch to the engine atomically.
 type Commit = Box<dyn FnMut(&WriteBatch) -> io::Result<()> + Send>;
 
-pub(super) type SortedChanges = BTreeMap<Key, Option<Bytes>>;
+/// Oldest first. Most views are never read, so only a scan sorts them.
+pub(super) type Changes = Vec<(Key, Option<Bytes>)>;
 
 pub(super) struct WriteBuffer {
     shared: Arc<Shared>,
@@ -83,16 +84,12 @@ impl WriteBuffer {
     }
 
     /// Returns the changes in `range` that the engine may lack.
-    pub(super) fn copy_changes(&self, range: &Range<Key>) -> SortedChanges {
+    pub(super) fn copy_changes(&self, range: &Range<Key>) -> Changes {
         let state = self.shared.lock_state();
-        let changes: Vec<_> = (state.flushing.iter().chain(&state.active))
+        (state.flushing.iter().chain(&state.active))
             .filter(|(key, _)| range.contains(key))
             .map(|(key, value)| (key.clone(), value.clone()))
-            .collect();
-        drop(state);
-        let mut sorted = SortedChanges::new();
-        sorted.extend(changes);
-        sorted
+            .collect()
     }
 
     /// Fails if an earlier flush has failed.
@@ -119,11 +116,13 @@ impl WriteBuffer {
 
 /// Applies `changes` to `entries`, which are sorted in `order`.
 pub(super) fn overlay_changes(
-    changes: SortedChanges,
+    changes: Changes,
     entries: impl Iterator<Item = io::Result<(Key, Bytes)>> + 'static,
     order: Order,
 ) -> Entries {
-    let merged = (order.arrange(changes.into_iter())).merge_join_by(
+    let mut sorted_changes = BTreeMap::new();
+    sorted_changes.extend(changes);
+    let merged = (order.arrange(sorted_changes.into_iter())).merge_join_by(
         entries,
         move |(changed_key, _), entry| match (entry, order) {
             (Ok((key, _)), Order::Ascending) => changed_key.cmp(key),

@@ -12,9 +12,9 @@ const JOURNAL_PATH: &str = "generation-1/index/0.jnl";
 const JOURNAL_BATCH_TRAILER: &[u8] = b"FJL\x03";
 
 /// The content of each file by its relative path.
-type Files = BTreeMap<PathBuf, Vec<u8>>;
+pub(crate) type Files = BTreeMap<PathBuf, Vec<u8>>;
 
-fn read_files(root: &Path) -> Files {
+pub(crate) fn read_files(root: &Path) -> Files {
     let (mut files, mut paths) = (Files::new(), vec![root.to_owned()]);
     while let Some(path) = paths.pop() {
         if path.is_dir() {
@@ -28,7 +28,7 @@ fn read_files(root: &Path) -> Files {
     files
 }
 
-fn write_files(files: &Files) -> tempfile::TempDir {
+pub(crate) fn write_files(files: &Files) -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     for (path, content) in files {
         let path = directory.path().join(path);
@@ -38,7 +38,7 @@ fn write_files(files: &Files) -> tempfile::TempDir {
     directory
 }
 
-fn export_state(store: &mut Store) -> io::Result<Vec<u8>> {
+pub(crate) fn export_state(store: &mut Store) -> io::Result<Vec<u8>> {
     let (snapshot, mut bytes) = (store.create_snapshot()?, Vec::new());
     snapshot.write_to(&mut bytes)?;
     Ok(bytes)
@@ -356,14 +356,14 @@ fn damaged_version_1_store_is_refused_and_kept() {
 fn scrub_rebuilds_a_deleted_segment_from_the_values_of_a_peer() {
     let (files, states) = create_store_files();
     let directories = [(); 2].map(|()| write_files(&files));
-    let [mut store, mut peer] =
+    let [mut store, peer] =
         (directories.each_ref()).map(|directory| Store::open(directory.path()).unwrap());
     let segment_path = "generation-1/values/0000000000";
     fs::remove_file(directories[0].path().join(segment_path)).unwrap();
-    let (scrubber, peer_view) = (Scrubber::new(&store), peer.create_snapshot().unwrap());
+    let (scrubber, peer_values) = (Scrubber::new(&store), Scrubber::new(&peer));
     for key in scrubber.verify_values(0).unwrap().unwrap().damaged_keys {
-        let value = peer_view.read_value(&key).unwrap().unwrap();
-        scrubber.repair_value(&key, &value).unwrap();
+        let value = peer_values.read_value(&key).unwrap().unwrap();
+        scrubber.repair_value(&key, value).unwrap();
     }
     assert!(export_state(&mut store).ok().as_ref() == states.last());
 }

@@ -138,7 +138,7 @@ async fn gateway_store_is_truncated_or_corrupted() {
 
 /// A finished request is read only on demand, so its damage is not seen at the start.
 #[tokio::test(flavor = "multi_thread")]
-async fn gateway_with_a_corrupted_value_segment_stops() {
+async fn gateway_with_a_corrupted_value_segment_repairs_it_before_it_answers() {
     let cluster = FaultCluster::start().await;
     let name = cluster.list_gateways().await.unwrap().swap_remove(1);
     let data_dir = &cluster.cluster.get_node(&name).unwrap().data_dir;
@@ -171,19 +171,14 @@ async fn gateway_with_a_corrupted_value_segment_stops() {
         let log_offset = cluster.read_log(&name)?.len();
         cluster.restart_node(&name)?;
         let client = cluster.connect_to_gateway(&name)?;
-        let read_requests = async {
-            // The client retries until its timeout, and the gateway may take longer to start.
-            while client
-                .list_requests(&Default::default(), None)
-                .await
-                .is_err()
-            {}
-        };
-        let status = tokio::select! {
-            status = cluster.wait_for_exit(&name) => status?,
-            () = read_requests => bail!("{name} listed requests from a corrupted segment"),
-        };
-        replace_disk(&cluster, &name, status, log_offset).await
+        let list_requests = async || Ok(client.list_requests(&Default::default(), None).await.ok());
+        wait_until("the gateway lists its requests", list_requests).await?;
+        let log = cluster.read_log(&name)?.split_off(log_offset);
+        ensure!(
+            log.contains("recent requests are damaged") && log.contains("replaced a damaged value"),
+            "{name} has listed requests without a repair"
+        );
+        Ok(())
     };
     cluster.run_and_check(corrupt_segment).await;
 }

@@ -1,5 +1,6 @@
 //! What docs/operations.md describes: procedures, monitoring and the console.
 
+mod archive;
 mod backups;
 mod console;
 mod dead_gateway;

@@ -1,0 +1,221 @@
+//! The `[archive]` table of the configuration, and the object store that it names.
+
+use std::{
+    env, fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, bail, ensure};
+use frostproof_node::resolve_path;
+use frostproof_store::Archive;
+use object_store::{
+    ClientOptions, ObjectStore, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem,
+    prefix::PrefixStore,
+};
+use serde::{Deserialize, Serialize};
+
+const DEFAULT_MAX_LOCAL_BYTES: u64 = 16 << 30;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ArchiveConfig {
+    /// `s3://BUCKET/PREFIX`, or `file:///DIRECTORY`.
+    pub url: String,
+    /// Of an S3-compatible server other than Amazon's.
+    pub endpoint: Option<String>,
+    pub region: Option<String>,
+    /// Without these two, the credentials are those in `AWS_ACCESS_KEY_ID`, `AWS_SECRET_ACCESS_KEY` and
+    /// `AWS_SESSION_TOKEN`.
+    pub access_key_id: Option<String>,
+    pub secret_access_key_file: Option<PathBuf>,
+    /// The newest segments stay on this gateway, up to this size.
+    #[serde(default = "get_default_max_local_bytes")]
+    pub max_local_bytes: u64,
+}
+
+fn get_default_max_local_bytes() -> u64 {
+    DEFAULT_MAX_LOCAL_BYTES
+}
+
+impl ArchiveConfig {
+    pub(crate) fn resolve_paths(&mut self, config_path: &Path) {
+        if let Some(path) = &mut self.secret_access_key_file {
+            *path = resolve_path(config_path, path);
+        }
+    }
+
+    /// Sends no request, so a store that is down delays no start.
+    pub fn create_archive(&self) -> anyhow::Result<Archive> {
+        let read_variable = |name: &str| env::var(name).ok().filter(|value| !value.is_empty());
+        Ok(Archive::new(
+            self.create_object_store(read_variable)?,
+            self.max_local_bytes,
+        )?)
+    }
+
+    fn create_object_store(
+        &self,
+        read_variable: impl Fn(&str) -> Option<String>,
+    ) -> anyhow::Result<Arc<dyn ObjectStore>> {
+        match self.url.split_once("://") {
+            Some(("s3", location)) => {
+                let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+                ensure!(!bucket.is_empty(), "url {:?} names no bucket", self.url);
+                let store = self
+                    .configure_s3(read_variable)?
+                    .with_bucket_name(bucket)
+                    .build()?;
+                Ok(Arc::new(PrefixStore::new(
+                    store,
+                    object_store::path::Path::parse(prefix)?,
+                )))
+            }
+            Some(("file", directory)) if directory.starts_with('/') => {
+                let s3_settings = [&self.endpoint, &self.region, &self.access_key_id];
+                ensure!(
+                    s3_settings.iter().all(|setting| setting.is_none())
+                        && self.secret_access_key_file.is_none(),
+                    "a file:// url takes no endpoint, region or credentials"
+                );
+                Ok(Arc::new(
+                    LocalFileSystem::new_with_prefix(directory)?.with_fsync(true),
+                ))
+            }
+            _ => bail!(
+                "url is {:?}, expected s3://BUCKET/PREFIX or file:///DIRECTORY",
+                self.url
+            ),
+        }
+    }
+
+    /// Always sets a key, since the builder would otherwise ask the machine's metadata address for one.
+    fn configure_s3(
+        &self,
+        read_variable: impl Fn(&str) -> Option<String>,
+    ) -> anyhow::Result<AmazonS3Builder> {
+        let (key_id, secret_key, session_token) = match (
+            &self.access_key_id,
+            &self.secret_access_key_file,
+        ) {
+            (Some(key_id), Some(path)) => {
+                let text = fs::read_to_string(path)
+                    .with_context(|| format!("secret_access_key_file {}", path.display()))?;
+                (key_id.clone(), text.trim().to_owned(), None)
+            }
+            (None, None) => {
+                let (key_id, secret_key) = (read_variable("AWS_ACCESS_KEY_ID").zip(read_variable("AWS_SECRET_ACCESS_KEY")))
+                    .context("no credentials: set access_key_id and secret_access_key_file, or the variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")?;
+                (key_id, secret_key, read_variable("AWS_SESSION_TOKEN"))
+            }
+            _ => bail!("set both access_key_id and secret_access_key_file, or neither"),
+        };
+        // These become HTTP headers.
+        let is_printable =
+            |text: &String| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic());
+        ensure!(
+            [&key_id, &secret_key]
+                .into_iter()
+                .chain(&session_token)
+                .chain(&self.region)
+                .all(is_printable),
+            "the region and each credential must be printable ASCII without spaces, and not empty"
+        );
+        // An error means that a provider is installed.
+        #[expect(
+            deprecated,
+            reason = "ring has no post-quantum key exchange, but needs no cmake"
+        )]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let mut options = ClientOptions::new().with_timeout_disabled();
+        let mut builder = AmazonS3Builder::new()
+            .with_access_key_id(key_id)
+            .with_secret_access_key(secret_key)
+            // `Archive` bounds each call, and its callers repeat one.
+            .with_retry(RetryConfig {
+                max_retries: 2,
+                retry_timeout: Duration::from_secs(2),
+                ..RetryConfig::default()
+            });
+        if let Some(endpoint) = &self.endpoint {
+            let uri = endpoint
+                .parse::<http::Uri>()
+                .ok()
+                .filter(|uri| uri.host().is_some());
+            let scheme = uri.as_ref().and_then(|uri| uri.scheme_str());
+            ensure!(
+                matches!(scheme, Some("http" | "https")),
+                "endpoint is {endpoint:?}, expected an http:// or https:// URL"
+            );
+            options = options.with_allow_http(scheme == Some("http"));
+            builder = builder.with_endpoint(endpoint);
+        }
+        if let Some(region) = &self.region {
+            builder = builder.with_region(region);
+        }
+        if let Some(token) = session_token {
+            builder = builder.with_token(token);
+        }
+        Ok(builder.with_client_options(options))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn invalid_settings_are_named() {
+        let create_store = |settings: serde_json::Value, variable: Option<&str>| {
+            let config: ArchiveConfig = serde_json::from_value(settings).unwrap();
+            config.create_object_store(|_| variable.map(str::to_owned))
+        };
+        let (url, endpoint) = ("s3://bucket/prefix", "http://127.0.0.1:1");
+        create_store(
+            serde_json::json!({"url": url, "endpoint": endpoint}),
+            Some("key"),
+        )
+        .unwrap();
+        for (settings, variable, expected) in [
+            (
+                serde_json::json!({"url": url, "endpoint": endpoint}),
+                None,
+                "no credentials",
+            ),
+            (
+                serde_json::json!({"url": url, "endpoint": endpoint}),
+                Some("a\nb"),
+                "printable",
+            ),
+            (
+                serde_json::json!({"url": url, "access_key_id": "key"}),
+                None,
+                "set both",
+            ),
+            (
+                serde_json::json!({"url": url, "endpoint": "127.0.0.1:1"}),
+                Some("key"),
+                "endpoint is",
+            ),
+            (
+                serde_json::json!({"url": "s3:///prefix"}),
+                Some("key"),
+                "no bucket",
+            ),
+            (
+                serde_json::json!({"url": "file://relative"}),
+                None,
+                "expected s3://",
+            ),
+            (
+                serde_json::json!({"url": "file:///", "region": "a"}),
+                None,
+                "takes no endpoint",
+            ),
+        ] {
+            let error = create_store(settings, variable).unwrap_err();
+            assert!(error.to_string().contains(expected), "{error}");
+        }
+    }
+}

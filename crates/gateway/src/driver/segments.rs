@@ -1,0 +1,226 @@
+//! Runs the background work on segments: the move of older requests into them, the removal and
+//! archiving of their files, the scrub and the repair.
+
+use std::{io, time::Duration};
+
+use frostproof_replication::Replica;
+use frostproof_store::{Command, SegmentMaintenance, StoreReader};
+use prometheus_client::{
+    metrics::{counter::Counter, gauge::Gauge},
+    registry::Registry,
+};
+use tokio::time::{Instant, sleep};
+
+use super::scrub::{PASS_INTERVAL, RETRY_INTERVAL, pace_read};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Work whose cost grows with the history rests this many times as long as it took.
+const REST_FACTOR: u32 = 20;
+
+pub(super) struct SegmentTasks {
+    maintenance: SegmentMaintenance,
+    replica: Replica,
+    reader: StoreReader,
+    local_segments: Gauge,
+    archived_segments: Gauge,
+    archive_backlog: Gauge,
+    archive_failures: Counter,
+    damaged_files: Gauge,
+}
+
+impl SegmentTasks {
+    pub(super) fn new(
+        maintenance: SegmentMaintenance,
+        replica: Replica,
+        reader: StoreReader,
+        registry: &mut Registry,
+    ) -> Self {
+        let mut register_gauge = |name: &str, help| {
+            let gauge = Gauge::default();
+            registry.register(format!("frostproof_gateway_{name}"), help, gauge.clone());
+            gauge
+        };
+        let tasks = Self {
+            maintenance,
+            replica,
+            reader,
+            local_segments: register_gauge(
+                "local_segments",
+                "Segments whose data is on this gateway's disk",
+            ),
+            archived_segments: register_gauge(
+                "archived_segments",
+                "Segments whose data is not on this gateway's disk",
+            ),
+            archive_backlog: register_gauge(
+                "archive_backlog_segments",
+                "Local segments that belong in the object store",
+            ),
+            damaged_files: register_gauge(
+                "damaged_segment_files",
+                "Segment files and objects that are damaged or missing, and that no peer has supplied",
+            ),
+            archive_failures: Counter::default(),
+        };
+        registry.register(
+            "frostproof_gateway_archive_failures",
+            "Passes in which a write or a deletion in the object store has failed",
+            tasks.archive_failures.clone(),
+        );
+        tasks
+    }
+
+    pub(super) async fn run(self) {
+        let _ = (self
+            .replica
+            .watch_status()
+            .wait_for(|status| status.is_ready()))
+        .await;
+        tokio::join!(
+            self.move_indexed_requests(),
+            self.maintain_files(),
+            self.scrub_files(),
+            self.repair_files()
+        );
+    }
+
+    /// The leader moves the requests of earlier releases, a few at a time.
+    async fn move_indexed_requests(&self) {
+        let mut had_requests = false;
+        loop {
+            let (is_enabled, sequences) = (
+                self.reader.get_command_version() >= 4,
+                self.reader.get_indexed_sequences(),
+            );
+            if is_enabled && sequences.is_empty() {
+                break;
+            }
+            had_requests |= !sequences.is_empty();
+            let (is_leader, started_at) = (
+                self.replica.watch_status().borrow().leading_term.is_some(),
+                Instant::now(),
+            );
+            let is_moved = is_enabled
+                && is_leader
+                && sequences.start < self.reader.get_first_pending_sequence()
+                && self
+                    .replica
+                    .propose(Command::MoveToSegments.encode())
+                    .await
+                    .is_ok();
+            // So the move takes at most a quarter of the time of `apply`.
+            sleep(if is_moved {
+                3 * started_at.elapsed()
+            } else {
+                CHECK_INTERVAL
+            })
+            .await;
+        }
+        if had_requests {
+            tracing::info!("moved the requests of earlier releases into segments");
+            if let Err(error) = self.call(SegmentMaintenance::compact_index).await {
+                tracing::error!(%error, "cannot compact the index");
+            }
+        }
+    }
+
+    async fn maintain_files(&self) {
+        let mut failure_count = 0;
+        loop {
+            let (started_at, mut has_backlog) = (Instant::now(), false);
+            let result = self
+                .call(SegmentMaintenance::run_pass)
+                .await
+                .and_then(|report| {
+                    let Some(report) = report else { return Ok(()) };
+                    self.local_segments.set(report.local_count as i64);
+                    self.archived_segments.set(report.archived_count as i64);
+                    self.archive_backlog.set(report.backlog_count as i64);
+                    self.archive_failures
+                        .inc_by(report.archive_error.is_some().into());
+                    has_backlog = report.moved_count > 0;
+                    report.archive_error.map_or(Ok(()), Err)
+                });
+            let delay = match result {
+                Ok(()) => {
+                    failure_count = 0;
+                    // The time of uploads is not that of the listing.
+                    (if has_backlog { 0 } else { REST_FACTOR }) * started_at.elapsed()
+                }
+                Err(error) => {
+                    tracing::error!(%error, "cannot maintain the segments");
+                    failure_count += 1;
+                    (failure_count * CHECK_INTERVAL).min(RETRY_INTERVAL)
+                }
+            };
+            sleep(delay.clamp(CHECK_INTERVAL, RETRY_INTERVAL)).await;
+        }
+    }
+
+    async fn scrub_files(&self) {
+        for is_first_pass in [true].into_iter().chain(std::iter::repeat(false)) {
+            let run_pass = async {
+                let mut cursor = self
+                    .call(move |maintenance| maintenance.start_scrub(is_first_pass))
+                    .await?;
+                loop {
+                    let step = move |maintenance: &SegmentMaintenance| {
+                        Ok((maintenance.scrub_next(&mut cursor)?, cursor))
+                    };
+                    let (Some(size_bytes), next_cursor) = self.call(step).await? else {
+                        return io::Result::Ok(());
+                    };
+                    cursor = next_cursor;
+                    pace_read(size_bytes).await;
+                }
+            };
+            match run_pass.await {
+                Ok(()) if is_first_pass => {}
+                Ok(()) => sleep(PASS_INTERVAL).await,
+                Err(error) => {
+                    tracing::error!(%error, "cannot scrub the segments");
+                    sleep(RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+
+    /// Reads and the scrub note the damage.
+    async fn repair_files(&self) {
+        let mut failure_count = 0;
+        loop {
+            let mut damaged_count = 0;
+            for key in self
+                .call(SegmentMaintenance::list_damaged_keys)
+                .await
+                .unwrap_or_default()
+            {
+                match self.replica.repair_value(key).await {
+                    true => tracing::warn!(
+                        "replaced a damaged segment file with a peer's copy; check this disk or the object store"
+                    ),
+                    false => damaged_count += 1,
+                }
+            }
+            self.damaged_files.set(damaged_count);
+            failure_count = if damaged_count > 0 {
+                failure_count + 1
+            } else {
+                0
+            };
+            sleep(((failure_count + 1) * CHECK_INTERVAL).min(RETRY_INTERVAL)).await;
+        }
+    }
+
+    async fn call<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&SegmentMaintenance) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        // Not a blocking task: it may wait for the object store, and must not delay the runtime's shutdown.
+        let (maintenance, (sender, result)) =
+            (self.maintenance.clone(), tokio::sync::oneshot::channel());
+        let builder = std::thread::Builder::new().name("store-maintainer".to_owned());
+        builder.spawn(move || drop(sender.send(work(&maintenance))))?;
+        result.await.map_err(io::Error::other)?
+    }
+}

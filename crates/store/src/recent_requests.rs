@@ -1,0 +1,147 @@
+//! The requests of command version 4 that are in no recorded segment: the pending ones, and those of
+//! the open and the closed segments. They are in memory, so the tables need no index of them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::{Arc, MutexGuard},
+};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use frostproof_protocol::RequestId;
+
+use crate::{
+    Outcome, Request, RequestOrigin, RequestStatus, StoreReader, keys::Table,
+    records::StoredHeader, segments::tables::SegmentState, transaction::Transaction,
+};
+
+/// A scan holds the lock, which `apply` needs, for this many requests at a time.
+const SCAN_CHUNK_SIZE: usize = 1024;
+
+#[derive(Clone)]
+pub(crate) struct RecentRequest {
+    pub(crate) request: Arc<Request>,
+    pub(crate) origin: Option<Arc<RequestOrigin>>,
+    pub(crate) outcome: Option<Arc<Outcome>>,
+}
+
+/// `apply` adds to it at once, and removes from it only after its batch is in the tables.
+#[derive(Default)]
+pub(crate) struct RecentRequests {
+    pub(crate) by_sequence: BTreeMap<u64, RecentRequest>,
+    by_id: HashMap<RequestId, u64>,
+    /// Readers ignore the later ones, which are of the running batch and not yet in the working set.
+    pub(crate) visible_count: u64,
+    /// Set while it is empty because values were damaged at the start. Those that are not repaired yet.
+    pub(crate) damaged_keys: Option<BTreeSet<Bytes>>,
+    /// Both as of the last batch.
+    pub(crate) incarnation: u128,
+    pub(crate) segment_state: Option<SegmentState>,
+}
+
+impl RecentRequest {
+    pub(crate) fn load(reader: &Transaction, sequence: u64) -> io::Result<Self> {
+        let StoredHeader { header, origin } =
+            reader.read_required(&Table::Header.build_sequence_key(sequence))?;
+        let statement = reader.read_required(&Table::Statement.build_sequence_key(sequence))?;
+        Ok(Self {
+            request: Arc::new(Request { header, statement }),
+            origin: origin.map(Arc::new),
+            outcome: reader.read(&Table::Outcome.build_sequence_key(sequence))?,
+        })
+    }
+
+    pub(crate) fn to_status(&self, sequence: u64) -> RequestStatus {
+        RequestStatus {
+            sequence,
+            header: self.request.header.clone(),
+            origin: self.origin.as_deref().cloned(),
+            outcome: self.outcome.as_deref().cloned(),
+        }
+    }
+
+    /// Returns the request if it has no origin, so that no command has bound its group.
+    pub(crate) fn get_unbound_request(&self) -> Option<Arc<Request>> {
+        self.origin.is_none().then(|| self.request.clone())
+    }
+
+    /// Part of the meaning of the commands, since it decides where a segment ends.
+    pub(crate) fn get_size_bytes(&self) -> usize {
+        borsh::object_length(&(&self.request, &self.origin, &self.outcome))
+            .expect("no field reaches 4 GiB")
+    }
+}
+
+impl RecentRequests {
+    pub(crate) fn insert_request(&mut self, sequence: u64, recent: RecentRequest) {
+        self.by_id.insert(recent.request.header.id, sequence);
+        self.by_sequence.insert(sequence, recent);
+    }
+
+    pub(crate) fn remove_request(&mut self, sequence: u64) -> RecentRequest {
+        let recent = (self.by_sequence.remove(&sequence)).expect("a request is released once");
+        let id = recent.request.header.id;
+        // Retention may have freed the id for a later request.
+        if let Some(later_sequence) = self.by_id.remove(&id).filter(|stored| *stored != sequence) {
+            self.by_id.insert(id, later_sequence);
+        }
+        recent
+    }
+
+    pub(crate) fn find_sequence(&self, id: &RequestId) -> Option<u64> {
+        self.by_id.get(id).copied()
+    }
+
+    pub(crate) fn find_request(&self, id: &RequestId) -> Option<(u64, &RecentRequest)> {
+        let sequence = self.find_sequence(id)?;
+        Some((sequence, &self.by_sequence[&sequence]))
+    }
+
+    pub(crate) fn get_visible_request(&self, sequence: u64) -> Option<RecentRequest> {
+        (self
+            .by_sequence
+            .get(&sequence)
+            .filter(|_| sequence < self.visible_count))
+        .cloned()
+    }
+}
+
+impl StoreReader {
+    pub(crate) fn lock_recent(&self) -> MutexGuard<'_, RecentRequests> {
+        self.recent.lock().expect("lock is not poisoned")
+    }
+
+    /// Fails while a look-up could miss a request.
+    pub(crate) fn check_recent_loaded(&self) -> io::Result<()> {
+        match self.lock_recent().damaged_keys {
+            Some(_) => Err(io::Error::other(
+                "recent requests are damaged, and await a peer's copy",
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the sequences below `end` that `is_selected` accepts, in descending order.
+    pub(crate) fn scan_recent(
+        &self,
+        mut end: u64,
+        is_selected: impl Fn(&RecentRequest) -> bool,
+    ) -> Vec<u64> {
+        let mut sequences = Vec::new();
+        loop {
+            let (recent, chunk_end) = (self.lock_recent(), end);
+            let chunk = recent
+                .by_sequence
+                .range(..end.min(recent.visible_count))
+                .rev();
+            for (sequence, request) in chunk.take(SCAN_CHUNK_SIZE) {
+                end = *sequence;
+                sequences.extend(is_selected(request).then_some(end));
+            }
+            if end == chunk_end {
+                return sequences;
+            }
+        }
+    }
+}

@@ -1,0 +1,401 @@
+//! Fills segments in the order of finishing, so that a pending request holds up none.
+//!
+//! A segment is open, then closed, then recorded. The log alone decides each step, so all replicas
+//! have the same segments. A thread writes the files of a closed one. It is recorded, and its requests
+//! leave the tables and the memory, when later ones close, so `apply` seldom waits for that thread.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    io, mem,
+    ops::Range,
+    sync::Arc,
+    thread::{self, JoinHandle},
+};
+
+use bytes::Bytes;
+use itertools::Itertools;
+
+use crate::{
+    Request, RequestResult, StoreReader, Totals,
+    apply::Applier,
+    backend::{Backend, Order, create_corruption_error},
+    group_binding::save_authorization_binding,
+    keys::{Table, parse_sequence},
+    recent_requests::{RecentRequest, RecentRequests},
+    request_tables::build_label_keys,
+    retention::Tombstone,
+    segments::{
+        SegmentRecord, SegmentStore,
+        tables::{ClosedSegment, SegmentState},
+    },
+    transaction::Transaction,
+};
+
+// All five are part of the meaning of the commands.
+const MAX_SEGMENT_REQUEST_COUNT: usize = 8192;
+/// A larger request has a segment of its own, so each file fits into one message between gateways.
+const MAX_SEGMENT_BYTES: usize = 8 << 20;
+const MAX_CLOSED_COUNT: usize = 2;
+const MAX_MOVE_COUNT: usize = 256;
+const MAX_MOVE_BYTES: usize = 1 << 20;
+
+/// The writer's copy of the state of the segments.
+#[derive(Default)]
+pub(crate) struct SegmentWriter {
+    pub(crate) state: Option<SegmentState>,
+    open_sequences: Vec<u64>,
+    open_bytes: usize,
+    /// Oldest first.
+    closed: VecDeque<WritingSegment>,
+    /// They leave the memory after the running batch.
+    released_sequences: Vec<u64>,
+    /// Whether the running batch has added or deleted a record.
+    is_changed: bool,
+    /// Of the running batch.
+    pub(crate) incarnation: u128,
+}
+
+struct WritingSegment {
+    sequences: Vec<u64>,
+    /// `None` for a store without segment files, and after the join.
+    thread: Option<JoinHandle<io::Result<SegmentRecord>>>,
+}
+
+impl SegmentWriter {
+    /// Writes the files of the closed segments again.
+    pub(crate) fn load(
+        backend: &dyn Backend,
+        totals: &Totals,
+    ) -> io::Result<(Self, RecentRequests)> {
+        let (reader, mut recent) = (Transaction::new(backend), RecentRequests::default());
+        let Some(state) = reader.read_segment_state()? else {
+            return Ok((Self::default(), recent));
+        };
+        let closed_segments = reader.read_closed_segments(&state)?;
+        let closed_sequences: BTreeSet<u64> = (closed_segments.iter())
+            .flat_map(|closed| &closed.sequences)
+            .copied()
+            .collect();
+        let mut sequences = closed_sequences.clone();
+        for range in state.list_unclosed_ranges(totals) {
+            let [start, end] =
+                [range.start, range.end].map(|sequence| Table::Header.build_sequence_key(sequence));
+            for entry in backend.scan(start..end, Order::Ascending) {
+                sequences.insert(parse_sequence(&entry?.0));
+            }
+        }
+        let mut writer = Self::default();
+        for sequence in sequences {
+            let request = RecentRequest::load(&reader, sequence)?;
+            if request.outcome.is_some() && !closed_sequences.contains(&sequence) {
+                writer.open_sequences.push(sequence);
+                writer.open_bytes += request.get_size_bytes();
+            }
+            recent.insert_request(sequence, request);
+        }
+        for (number, closed) in state.closed_numbers.clone().zip(closed_segments) {
+            let requests = copy_requests(&recent, &closed.sequences);
+            (writer.closed).push_back(WritingSegment::start(
+                backend.get_segments(),
+                number,
+                closed,
+                requests,
+            )?);
+        }
+        (writer.state, recent.segment_state) = (Some(state.clone()), Some(state));
+        Ok((writer, recent))
+    }
+
+    /// Returns the keys of the values that [`Self::load`] would find damaged, and stops no gateway.
+    pub(crate) fn list_damaged_keys(
+        backend: &dyn Backend,
+        totals: &Totals,
+    ) -> io::Result<Vec<Bytes>> {
+        let reader = Transaction::new(backend);
+        let Some(state) = reader.read_segment_state()? else {
+            return Ok(Vec::new());
+        };
+        let closed_sequences =
+            (reader.read_closed_segments(&state)?.into_iter()).flat_map(|closed| closed.sequences);
+        let ranges = closed_sequences
+            .map(|sequence| sequence..sequence + 1)
+            .chain(state.list_unclosed_ranges(totals));
+        let (mut keys, mut next_sequence) = (Vec::new(), 0);
+        for range in ranges.sorted_by_key(|range| range.start) {
+            next_sequence = next_sequence.max(range.start);
+            while next_sequence < range.end
+                && let Some(step) = backend.verify_values(next_sequence)?
+            {
+                keys.extend(step.damaged_keys);
+                next_sequence = step.end_sequence;
+            }
+        }
+        Ok(keys)
+    }
+
+    /// Whether the request has entries in the tables of ids and labels, if it is stored.
+    pub(crate) fn is_indexed(&self, sequence: u64) -> bool {
+        (self.state.as_ref()).is_none_or(|state| state.indexed_sequences.contains(&sequence))
+    }
+
+    /// Shows readers a batch that is in the tables.
+    pub(crate) fn publish_state(&self, reader: &StoreReader, totals: &Totals) {
+        let mut recent = reader.lock_recent();
+        recent.visible_count = totals.accepted_count;
+        (recent.incarnation, recent.segment_state) = (self.incarnation, self.state.clone());
+    }
+
+    /// Removes from the memory what a published batch has recorded or deleted.
+    pub(crate) fn release_requests(&mut self, reader: &StoreReader) {
+        let mut recent = reader.lock_recent();
+        let released = (self.released_sequences.drain(..))
+            .map(|sequence| recent.remove_request(sequence))
+            .collect_vec();
+        drop(recent);
+        if mem::take(&mut self.is_changed) {
+            reader
+                .backend
+                .get_segments()
+                .inspect(|segments| segments.mark_changed());
+            // Freeing a segment's requests takes milliseconds. If no thread starts, this one frees them.
+            let builder = thread::Builder::new().name("store-segment".to_owned());
+            drop(builder.spawn(move || drop(released)));
+        }
+    }
+}
+
+impl WritingSegment {
+    fn start(
+        segments: Option<&Arc<SegmentStore>>,
+        number: u64,
+        ClosedSegment {
+            incarnation,
+            sequences,
+        }: ClosedSegment,
+        requests: Vec<(u64, RecentRequest)>,
+    ) -> io::Result<Self> {
+        let spawn_writer = |segments: Arc<SegmentStore>| {
+            let builder = thread::Builder::new().name("store-segment".to_owned());
+            builder.spawn(move || segments.write_segment(number, incarnation, &requests))
+        };
+        let thread = segments.cloned().map(spawn_writer).transpose()?;
+        Ok(Self { sequences, thread })
+    }
+}
+
+impl Drop for WritingSegment {
+    fn drop(&mut self) {
+        drop(self.thread.take().map(JoinHandle::join));
+    }
+}
+
+impl Applier<'_> {
+    /// Returns whether new requests go to segments. `next_sequence` is that of the first one.
+    pub(crate) fn enable_segments(&mut self, next_sequence: u64) -> bool {
+        if self.segment_writer.state.is_none() && self.command_version >= 4 {
+            self.segment_writer.state = Some(SegmentState {
+                indexed_sequences: self.totals.pruned_count..next_sequence,
+                closed_numbers: 0..0,
+                first_moved_sequence: self.totals.pruned_count,
+                first_finished_sequence: next_sequence,
+            });
+            self.update_segment_state(|_| {});
+        }
+        self.segment_writer.state.is_some()
+    }
+
+    pub(crate) fn update_segment_state(&mut self, update: impl FnOnce(&mut SegmentState)) {
+        if let Some(state) = &mut self.segment_writer.state {
+            update(state);
+            self.transaction
+                .put(Table::SegmentState.get_prefix(), state);
+        }
+    }
+
+    /// Adds a request that has just finished, or the first indexed one.
+    pub(crate) fn add_to_open_segment(
+        &mut self,
+        sequence: u64,
+        size_bytes: usize,
+        unbound_request: Option<Arc<Request>>,
+    ) -> io::Result<()> {
+        if let Some(request) = unbound_request {
+            save_authorization_binding(&mut self.transaction, &request.header);
+        }
+        let writer = &self.segment_writer;
+        let is_full = writer.open_sequences.len() == MAX_SEGMENT_REQUEST_COUNT
+            || writer.open_bytes + size_bytes > MAX_SEGMENT_BYTES;
+        // A store in memory has no files, so its open segment never ends.
+        if is_full && writer.open_bytes > 0 && self.reader.backend.get_segments().is_some() {
+            self.close_open_segment(sequence)?;
+        }
+        self.segment_writer.open_sequences.push(sequence);
+        self.segment_writer.open_bytes += size_bytes;
+        Ok(())
+    }
+
+    /// Moves a bounded number of the oldest indexed requests to the open segment, up to a pending one.
+    pub(crate) fn move_indexed_requests(&mut self) -> io::Result<bool> {
+        if !self.enable_segments(self.totals.accepted_count) {
+            return Ok(false);
+        }
+        let mut moved_bytes = 0;
+        for sequence in self.get_indexed_sequences().take(MAX_MOVE_COUNT) {
+            let recent = RecentRequest::load(&self.transaction, sequence)?;
+            let Some(outcome) = recent
+                .outcome
+                .as_ref()
+                .filter(|_| moved_bytes < MAX_MOVE_BYTES)
+            else {
+                break;
+            };
+            let header = &recent.request.header;
+            if matches!(outcome.result, RequestResult::Refused { .. }) {
+                (self.transaction).delete(Table::Refused.build_sequence_key(sequence));
+            }
+            self.delete_index_entry(Table::UnconfirmedFinishTime, sequence)?;
+            (build_label_keys(header, recent.origin.as_deref(), sequence))
+                .chain([Table::RequestId.build_key(&header.id)])
+                .for_each(|key| self.transaction.delete(key));
+            moved_bytes += recent.get_size_bytes();
+            self.add_to_open_segment(
+                sequence,
+                recent.get_size_bytes(),
+                recent.get_unbound_request(),
+            )?;
+            self.reader.lock_recent().insert_request(sequence, recent);
+            self.update_segment_state(|state| state.indexed_sequences.start += 1);
+        }
+        Ok(moved_bytes > 0)
+    }
+
+    pub(crate) fn get_indexed_sequences(&self) -> Range<u64> {
+        (self.segment_writer.state.as_ref()).map_or(
+            self.totals.pruned_count..self.totals.accepted_count,
+            |state| state.indexed_sequences.clone(),
+        )
+    }
+
+    /// Deletes the oldest requests, which are finished and not indexed. Returns the tombstones of the
+    /// refused ones. A segment's files stay until all its requests are deleted.
+    pub(crate) fn delete_from_segments(
+        &mut self,
+        sequences: Range<u64>,
+    ) -> io::Result<Vec<(u64, Tombstone)>> {
+        while (self.segment_writer.closed.iter()).any(|closed| closed.sequences[0] < sequences.end)
+        {
+            self.record_oldest_closed_segment()?;
+        }
+        let (mut tombstones, mut deleted_count) = (Vec::new(), 0);
+        let open_sequences = &mut self.segment_writer.open_sequences;
+        for sequence in open_sequences
+            .extract_if(.., |sequence| *sequence < sequences.end)
+            .collect_vec()
+        {
+            let recent = self.reader.lock_recent().by_sequence[&sequence].clone();
+            let outcome = recent.outcome.as_deref().expect("the request is finished");
+            let tombstone =
+                Tombstone::from_refusal(&recent.request.header, recent.origin.as_deref(), outcome);
+            tombstones.extend(tombstone.map(|tombstone| (sequence, tombstone)));
+            self.segment_writer.open_bytes -= recent.get_size_bytes();
+            self.release_request(sequence);
+            deleted_count += 1;
+        }
+        for mut record in self.transaction.list_segments_with(&sequences)? {
+            let segments =
+                (self.reader.backend.get_segments()).expect("a store with a segment has files");
+            let rows = segments.list_rows(&record, &sequences)?;
+            deleted_count += rows.len() as u64;
+            record.live_count -= rows.len() as u32;
+            tombstones.extend(
+                rows.into_iter()
+                    .filter_map(|row| Some((row.sequence, row.tombstone?))),
+            );
+            let key = Table::SegmentRecord.build_sequence_key(record.number);
+            match record.live_count {
+                0 => {
+                    self.transaction.delete(key);
+                    self.segment_writer.is_changed = true;
+                }
+                _ => drop(self.transaction.put(key, &record)),
+            }
+        }
+        if deleted_count != sequences.end - sequences.start {
+            return Err(create_corruption_error(format_args!(
+                "its segments hold {deleted_count} of the requests {sequences:?}"
+            )));
+        }
+        if self
+            .segment_writer
+            .state
+            .as_ref()
+            .is_some_and(|state| state.closed_numbers.start > 0)
+        {
+            self.transaction.delete_buckets(&sequences);
+        }
+        self.totals.pruned_count = sequences.end;
+        Ok(tombstones)
+    }
+
+    /// `next_sequence` is the first request of the next segment.
+    fn close_open_segment(&mut self, next_sequence: u64) -> io::Result<()> {
+        if self.segment_writer.closed.len() == MAX_CLOSED_COUNT {
+            self.record_oldest_closed_segment()?;
+        }
+        let (mut first_finished_sequence, mut number) = (self.find_first_pending_sequence(), 0);
+        if !self.segment_writer.is_indexed(next_sequence) {
+            first_finished_sequence = first_finished_sequence.min(next_sequence);
+        }
+        self.update_segment_state(|state| {
+            number = state.closed_numbers.end;
+            state.closed_numbers.end += 1;
+            state.first_moved_sequence = state.indexed_sequences.start;
+            state.first_finished_sequence = first_finished_sequence;
+        });
+        let writer = &mut *self.segment_writer;
+        let mut closed = ClosedSegment {
+            incarnation: writer.incarnation,
+            sequences: mem::take(&mut writer.open_sequences),
+        };
+        closed.sequences.sort_unstable();
+        writer.open_bytes = 0;
+        (self.transaction).put(Table::ClosedSegment.build_sequence_key(number), &closed);
+        let requests = copy_requests(&self.reader.lock_recent(), &closed.sequences);
+        let segments = self.reader.backend.get_segments();
+        (writer.closed).push_back(WritingSegment::start(segments, number, closed, requests)?);
+        Ok(())
+    }
+
+    fn record_oldest_closed_segment(&mut self) -> io::Result<()> {
+        let mut closed = (self.segment_writer.closed.pop_front()).expect("a segment is closed");
+        let thread = closed
+            .thread
+            .take()
+            .expect("a store that applies has files");
+        let record =
+            (thread.join().expect("the segment's writer does not panic")).map_err(|error| {
+                io::Error::new(error.kind(), format!("cannot write a segment: {error}"))
+            })?;
+        self.transaction
+            .add_segment_record(&record, &closed.sequences)?;
+        (self.transaction).delete(Table::ClosedSegment.build_sequence_key(record.number));
+        self.update_segment_state(|state| state.closed_numbers.start += 1);
+        self.transaction.reserve(closed.sequences.len(), 0);
+        (closed.sequences.iter()).for_each(|sequence| self.release_request(*sequence));
+        self.segment_writer.is_changed = true;
+        Ok(())
+    }
+
+    fn release_request(&mut self, sequence: u64) {
+        for table in [Table::Header, Table::Statement, Table::Outcome] {
+            self.transaction.delete(table.build_sequence_key(sequence));
+        }
+        self.segment_writer.released_sequences.push(sequence);
+    }
+}
+
+fn copy_requests(recent: &RecentRequests, sequences: &[u64]) -> Vec<(u64, RecentRequest)> {
+    (sequences.iter())
+        .map(|sequence| (*sequence, recent.by_sequence[sequence].clone()))
+        .collect()
+}

@@ -1,0 +1,321 @@
+//! The work on segments that no command needs: removing, archiving, verifying and repairing files.
+
+use std::{
+    collections::HashSet,
+    fs, io,
+    sync::{Arc, atomic::Ordering},
+};
+
+use bytes::Bytes;
+use itertools::Itertools;
+
+use super::{
+    Archive, ArchiveAccess, SegmentName, SegmentRecord, SegmentStore, Source, directory::FileKind,
+    parts::Part, run_in_parallel, tables::scan_segment_records,
+};
+use crate::{
+    DiskBackend, Store, StoreReader, backend::Backend, term_index::RunCursor,
+    transaction::Transaction,
+};
+
+/// Bounds a pass, so that a long backlog delays no removal.
+const MAX_ARCHIVED_PER_PASS: usize = 64;
+/// Also paces the calls to the object store.
+const MIN_STEP_BYTES: u64 = 256 << 10;
+
+/// Blocks in every method. Damage that it finds does not stop the gateway.
+#[derive(Clone)]
+pub struct SegmentMaintenance {
+    backend: Arc<DiskBackend>,
+    segments: Arc<SegmentStore>,
+    reader: StoreReader,
+}
+
+#[derive(Debug)]
+pub struct MaintenanceReport {
+    pub local_count: usize,
+    pub archived_count: usize,
+    /// The local segments that belong in the object store.
+    pub backlog_count: usize,
+    /// Those that this pass has archived.
+    pub moved_count: usize,
+    /// Of the object store. The next pass tries again.
+    pub archive_error: Option<io::Error>,
+}
+
+/// The position of a scrub.
+pub struct ScrubCursor {
+    next_number: Option<u64>,
+    runs: Option<RunCursor>,
+}
+
+impl SegmentMaintenance {
+    pub fn new(store: &Store) -> Self {
+        Self {
+            backend: store.backend.clone(),
+            segments: (store.backend.get_segments().cloned()).expect("the store has segments"),
+            reader: store.get_reader(),
+        }
+    }
+
+    /// Removes what retention has deleted, and archives what exceeds the local limit. Returns `None`
+    /// if nothing has changed since the last pass. Its time grows with the number of segments.
+    pub fn run_pass(&self) -> io::Result<Option<MaintenanceReport>> {
+        if !self.segments.is_changed.swap(false, Ordering::Relaxed) {
+            return Ok(None);
+        }
+        let result = self.maintain_files();
+        if !(result.as_ref())
+            .is_ok_and(|report| report.backlog_count == 0 && report.archive_error.is_none())
+        {
+            self.segments.mark_changed();
+        }
+        result.map(Some)
+    }
+
+    /// Starts at a random segment if `is_first_pass`, so that a gateway that restarts more often than a
+    /// pass lasts still verifies each.
+    pub fn start_scrub(&self, is_first_pass: bool) -> io::Result<ScrubCursor> {
+        let end_number = if is_first_pass {
+            self.read_recorded_count()?
+        } else {
+            0
+        };
+        Ok(ScrubCursor {
+            next_number: Some(rand::random_range(0..end_number.max(1))),
+            runs: None,
+        })
+    }
+
+    /// Verifies the next segment or part of the term index, and returns the bytes that it has read, or
+    /// `None` at the end. Of an object it checks only the presence.
+    pub fn scrub_next(&self, cursor: &mut ScrubCursor) -> io::Result<Option<u64>> {
+        if let Some(number) = cursor.next_number {
+            let record = scan_segment_records(&*self.backend, number..u64::MAX)
+                .next()
+                .transpose()?;
+            cursor.next_number = record.as_ref().map(|record| record.number + 1);
+            if let Some(record) = record {
+                // `verify_file` notes the damage, and an outage of the object store is no finding.
+                let verify_file =
+                    |kind| self.segments.verify_file(&record, kind, false).unwrap_or(0);
+                let size_bytes = verify_file(FileKind::Data) + verify_file(FileKind::Index);
+                return Ok(Some(size_bytes.max(MIN_STEP_BYTES)));
+            }
+        }
+        let runs = (cursor.runs).get_or_insert_with(|| self.segments.terms.create_cursor());
+        let Some(damaged_run) = runs.verify_next_part(MIN_STEP_BYTES)? else {
+            return Ok(None);
+        };
+        if let Some(run) = damaged_run {
+            for numbers in run.get_segment_numbers() {
+                for record in scan_segment_records(&*self.backend, numbers.clone()) {
+                    self.segments.reindex_segment(&record?)?;
+                }
+            }
+            self.segments.terms.remove_run(run)?;
+        }
+        Ok(Some(MIN_STEP_BYTES))
+    }
+
+    /// Repairs what needs no peer. Returns the keys of the other damaged files, for
+    /// [`ValueStore`](frostproof_replication::ValueStore).
+    pub fn list_damaged_keys(&self) -> io::Result<Vec<Bytes>> {
+        let (segments, mut keys) = (&self.segments, Vec::new());
+        let damaged_files = segments.lock_damaged_files().clone();
+        for (number, kind) in damaged_files {
+            let record = Transaction::new(&*self.backend).read_segment_record(number)?;
+            let is_intact = record.is_none_or(|record| {
+                segments.verify_file(&record, kind, true).is_ok()
+                    || kind == FileKind::Index
+                        && segments
+                            .rebuild_index(&record, ArchiveAccess::Allowed)
+                            .is_ok()
+            });
+            match (is_intact, kind) {
+                (true, _) => drop(segments.lock_damaged_files().remove(&(number, kind))),
+                (false, FileKind::Data) => keys.push(Part::Data.build_key(number)),
+                (false, FileKind::Index) => keys.push(Part::Index.build_key(number)),
+            }
+        }
+        Ok(keys)
+    }
+
+    /// Frees the disk space of the entries that the move to segments has deleted.
+    pub fn compact_index(&self) -> io::Result<()> {
+        self.backend.compact_index()
+    }
+
+    fn read_recorded_count(&self) -> io::Result<u64> {
+        let state = Transaction::new(&*self.backend).read_segment_state()?;
+        Ok(state.map_or(0, |state| state.closed_numbers.start))
+    }
+
+    fn maintain_files(&self) -> io::Result<MaintenanceReport> {
+        let segments = &self.segments;
+        // In this order, each record below `recorded_count` is scanned unless it is deleted, and its files are listed.
+        let (recorded_count, pruned_count) = (
+            self.read_recorded_count()?,
+            self.reader.get_totals().pruned_count,
+        );
+        let mut files = segments.directory.list_files()?;
+        let records: Vec<_> =
+            scan_segment_records(&*self.backend, 0..recorded_count).try_collect()?;
+        let mut local_records = Vec::new();
+        for record in &records {
+            let [has_data, has_index] = [FileKind::Data, FileKind::Index]
+                .map(|kind| files.remove(&(record.get_name(), kind)));
+            let mut damaged_files = segments.lock_damaged_files();
+            damaged_files.extend((!has_index).then_some((record.number, FileKind::Index)));
+            damaged_files.extend(
+                (!has_data && segments.archive.is_none())
+                    .then_some((record.number, FileKind::Data)),
+            );
+            local_records.extend(has_data.then_some(record));
+        }
+        // The others are of closed segments, or of a snapshot that is being received.
+        files.retain(|(name, _)| name.number < recorded_count);
+
+        if recorded_count > 0
+            && (!files.is_empty() || pruned_count != segments.terms.get_durable_pruned_count())
+        {
+            // Otherwise a crash could bring back the records of removed files.
+            self.backend.create_view().persist()?;
+            segments.terms.set_durable_pruned_count(pruned_count);
+        }
+        let live_numbers: HashSet<_> = records.iter().map(|record| record.number).collect();
+        let (own_incarnation, mut archive_error) = (self.reader.lock_recent().incarnation, None);
+        for (name, kind) in files {
+            // The index file stays until the object is gone, so that no crash or outage leaves one behind.
+            if let Some(archive) = &segments.archive
+                && kind == FileKind::Index
+                && name.incarnation == own_incarnation
+                && !live_numbers.contains(&name.number)
+            {
+                archive_error = archive_error.or_else(|| archive.delete_object(name).err());
+                if archive_error.is_some() {
+                    continue;
+                }
+            }
+            segments.directory.remove_file(name, kind)?;
+        }
+
+        let mut report = MaintenanceReport {
+            local_count: local_records.len(),
+            archived_count: records.len() - local_records.len(),
+            backlog_count: 0,
+            moved_count: 0,
+            archive_error,
+        };
+        if let Some(archive) = &segments.archive {
+            self.archive_oldest(archive, local_records, &mut report)?;
+        }
+        Ok(report)
+    }
+
+    fn archive_oldest(
+        &self,
+        archive: &Archive,
+        mut records: Vec<&SegmentRecord>,
+        report: &mut MaintenanceReport,
+    ) -> io::Result<()> {
+        let segments = &self.segments;
+        let get_path = |name: SegmentName| segments.directory.get_path(name, FileKind::Data);
+        let mut kept_bytes = 0;
+        while let Some(newest) = records.last() {
+            kept_bytes += fs::metadata(get_path(newest.get_name()))?.len();
+            if kept_bytes > archive.max_local_bytes {
+                break;
+            }
+            records.pop();
+        }
+        let damaged_files = segments.lock_damaged_files().clone();
+        let backlog_count = records.len();
+        // A damaged file waits for its repair. A damaged object is replaced here, once a copy has arrived.
+        records.retain(|record| !damaged_files.contains(&(record.number, FileKind::Data)));
+        records.truncate(MAX_ARCHIVED_PER_PASS);
+        let result = run_in_parallel(&records, |record| segments.archive_segment(record));
+        report.archive_error = report.archive_error.take().or(result.err());
+        let moved_count = records
+            .iter()
+            .filter(|record| !get_path(record.get_name()).exists())
+            .count();
+        report.backlog_count = backlog_count - moved_count;
+        report.moved_count = moved_count;
+        report.local_count -= moved_count;
+        report.archived_count += moved_count;
+        Ok(())
+    }
+}
+
+impl SegmentStore {
+    /// Returns the number from which on `records` fit into the local limit even before compression.
+    pub(crate) fn find_first_local_number(&self, records: &[SegmentRecord]) -> u64 {
+        let (Some(archive), mut kept_bytes) = (&self.archive, 0) else {
+            return 0;
+        };
+        let exceeds_limit = |record: &&SegmentRecord| {
+            kept_bytes += record.get_size_bytes();
+            kept_bytes > archive.max_local_bytes
+        };
+        (records.iter().rev().find(exceeds_limit)).map_or(0, |record| record.number + 1)
+    }
+
+    /// Removes the local data file once this gateway has read a valid object back. Another gateway may
+    /// have written that object.
+    pub(crate) fn archive_segment(&self, record: &SegmentRecord) -> io::Result<()> {
+        let (archive, name) = (
+            self.archive.as_ref().expect("an archive is configured"),
+            record.get_name(),
+        );
+        let verify_object = || record.verify_data(&archive.read_object(name, None)?);
+        let result = match verify_object() {
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::NotFound | io::ErrorKind::InvalidData
+                ) =>
+            {
+                let file = (self.directory.read_file(name, FileKind::Data, None))
+                    .and_then(|file| record.verify_data(&file).map(|()| file))
+                    .map_err(|cause| {
+                        self.create_error(record, Source::Local(FileKind::Data), cause)
+                    })?;
+                archive
+                    .write_object(name, file)
+                    .and_then(|()| verify_object())
+            }
+            result => result,
+        };
+        result.map_err(|cause| {
+            io::Error::new(
+                cause.kind(),
+                format!("cannot archive segment {}: {cause}", record.number),
+            )
+        })?;
+        self.cache
+            .remove(&super::CacheKey::Table(record.data.hash, Source::Archive));
+        self.directory.remove_file(name, FileKind::Data)
+    }
+
+    /// Returns the bytes that it has read. Without `reads_object`, an object only has to exist.
+    pub(crate) fn verify_file(
+        &self,
+        record: &SegmentRecord,
+        kind: FileKind,
+        reads_object: bool,
+    ) -> io::Result<u64> {
+        self.read_any_copy(record, kind, ArchiveAccess::Allowed, |source| {
+            match &self.archive {
+                Some(archive) if source == Source::Archive && !reads_object => {
+                    archive.check_presence(record.get_name()).map(|()| 0)
+                }
+                _ => {
+                    let file = self.read_source(record, source, None)?;
+                    (record.get_summary(kind).verify_file(&file, |_, _| Ok(())))
+                        .map(|()| file.len() as u64)
+                }
+            }
+        })
+    }
+}

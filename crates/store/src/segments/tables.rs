@@ -1,0 +1,172 @@
+//! The segments in the replicated state.
+
+use std::{io, ops::Range};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
+
+use super::{ArchiveAccess, RowLocation, SegmentRecord, SegmentStore};
+use crate::{
+    Totals,
+    backend::{Backend, Order, create_corruption_error},
+    keys::Table,
+    transaction::Transaction,
+};
+
+/// An entry of `Table::SegmentsBySequence` covers this many sequences.
+const BUCKET_SIZE: u64 = 4096;
+
+/// Exists from the first request or move at command version 4. Until then all requests are indexed.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct SegmentState {
+    /// The requests that were accepted before, and still have entries in the tables of ids and labels.
+    pub(crate) indexed_sequences: Range<u64>,
+    /// The numbers in `Table::ClosedSegment`. Lower ones are recorded, and the end is the open one's.
+    pub(crate) closed_numbers: Range<u64>,
+    /// No request of the open segment that was moved has a lower sequence.
+    pub(crate) first_moved_sequence: u64,
+    /// No other request of the open segment, and no pending one, has a lower sequence.
+    pub(crate) first_finished_sequence: u64,
+}
+
+/// A segment whose requests are decided, and still in the tables.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct ClosedSegment {
+    pub(crate) incarnation: u128,
+    /// Ascending.
+    pub(crate) sequences: Vec<u64>,
+}
+
+/// Each segment that has requests in a bucket, with the range of those.
+type Bucket = Vec<(u64, Range<u64>)>;
+
+impl SegmentState {
+    /// Returns ranges that hold the pending requests and those of the open segment, and no indexed one.
+    pub(crate) fn list_unclosed_ranges(&self, totals: &Totals) -> [Range<u64>; 2] {
+        let indexed = &self.indexed_sequences;
+        [
+            (self.first_moved_sequence, indexed.start),
+            (
+                self.first_finished_sequence.max(indexed.end),
+                totals.accepted_count,
+            ),
+        ]
+        .map(|(start, end)| start.max(totals.pruned_count).min(end)..end)
+    }
+}
+
+impl Transaction<'_> {
+    pub(crate) fn read_closed_segments(
+        &self,
+        state: &SegmentState,
+    ) -> io::Result<Vec<ClosedSegment>> {
+        (state.closed_numbers.clone())
+            .map(|number| self.read_required(&Table::ClosedSegment.build_sequence_key(number)))
+            .collect()
+    }
+
+    pub(crate) fn read_segment_state(&self) -> io::Result<Option<SegmentState>> {
+        self.read(&Table::SegmentState.get_prefix())
+    }
+
+    pub(crate) fn read_indexed_sequences(&self, totals: &Totals) -> io::Result<Range<u64>> {
+        let all_sequences = totals.pruned_count..totals.accepted_count;
+        Ok((self.read_segment_state()?).map_or(all_sequences, |state| state.indexed_sequences))
+    }
+
+    pub(crate) fn read_segment_record(&self, number: u64) -> io::Result<Option<SegmentRecord>> {
+        self.read(&Table::SegmentRecord.build_sequence_key(number))
+    }
+
+    /// `sequences` ascend.
+    pub(crate) fn add_segment_record(
+        &mut self,
+        record: &SegmentRecord,
+        sequences: &[u64],
+    ) -> io::Result<()> {
+        self.put(
+            Table::SegmentRecord.build_sequence_key(record.number),
+            record,
+        );
+        for part in sequences.chunk_by(|left, right| left / BUCKET_SIZE == right / BUCKET_SIZE) {
+            let key = Table::SegmentsBySequence.build_sequence_key(part[0] / BUCKET_SIZE);
+            let mut bucket: Bucket = self.read(&key)?.unwrap_or_default();
+            bucket.push((record.number, part[0]..part[part.len() - 1] + 1));
+            self.put(key, &bucket);
+        }
+        Ok(())
+    }
+
+    /// Returns the recorded segments that may hold any of `sequences`, which is a short range.
+    pub(crate) fn list_segments_with(
+        &self,
+        sequences: &Range<u64>,
+    ) -> io::Result<Vec<SegmentRecord>> {
+        let mut numbers = Vec::new();
+        for bucket_number in sequences.start / BUCKET_SIZE..sequences.end.div_ceil(BUCKET_SIZE) {
+            let key = Table::SegmentsBySequence.build_sequence_key(bucket_number);
+            let bucket: Bucket = self.read(&key)?.unwrap_or_default();
+            numbers.extend(bucket.into_iter().filter_map(|(number, range)| {
+                (range.start < sequences.end && sequences.start < range.end).then_some(number)
+            }));
+        }
+        (numbers.into_iter().sorted().dedup())
+            .filter_map(|number| self.read_segment_record(number).transpose())
+            .collect()
+    }
+
+    /// Deletes the buckets that end within `sequences`.
+    pub(crate) fn delete_buckets(&mut self, sequences: &Range<u64>) {
+        for bucket_number in sequences.start / BUCKET_SIZE..sequences.end / BUCKET_SIZE {
+            self.delete(Table::SegmentsBySequence.build_sequence_key(bucket_number));
+        }
+    }
+
+    /// The caller has checked that retention has not deleted `sequence`.
+    pub(crate) fn find_segment_row(
+        &self,
+        segments: &SegmentStore,
+        sequence: u64,
+        access: ArchiveAccess,
+    ) -> io::Result<Option<RowLocation>> {
+        (self
+            .list_segments_with(&(sequence..sequence.saturating_add(1)))?
+            .into_iter())
+        .find_map(|record| segments.find_row(record, sequence, access).transpose())
+        .transpose()
+    }
+}
+
+pub(crate) fn scan_segment_records(
+    backend: &dyn Backend,
+    numbers: Range<u64>,
+) -> impl Iterator<Item = io::Result<SegmentRecord>> + use<> {
+    let [start, end] =
+        [numbers.start, numbers.end].map(|number| Table::SegmentRecord.build_sequence_key(number));
+    (backend.scan(start..end, Order::Ascending)).map(|entry| borsh::from_slice(&entry?.1))
+}
+
+/// Adds the segments to the term index that it lacks.
+pub(crate) fn complete_term_index(backend: &dyn Backend, pruned_count: u64) -> io::Result<()> {
+    let Some(segments) = backend.get_segments() else {
+        return Ok(());
+    };
+    let state = Transaction::new(backend).read_segment_state()?;
+    let recorded_count = state.map_or(0, |state| state.closed_numbers.start);
+    for gap in segments.terms.list_gaps(recorded_count, pruned_count)? {
+        let records: Vec<_> = scan_segment_records(backend, gap).try_collect()?;
+        if !records.is_empty() {
+            tracing::warn!(
+                segment_count = records.len(),
+                "rebuilding a part of the term index"
+            );
+        }
+        super::run_in_parallel(&records, |record| segments.reindex_segment(record)).map_err(
+            |error| match error.kind() {
+                io::ErrorKind::InvalidData => create_corruption_error(error),
+                _ => error,
+            },
+        )?;
+    }
+    Ok(())
+}

@@ -1,0 +1,163 @@
+//! No damage to a segment's files or to the term index gives a wrong answer, and each is repaired.
+
+use super::*;
+
+/// `None` deletes the file.
+fn list_damaged_versions(content: &[u8]) -> Vec<Option<Vec<u8>>> {
+    let flip_bit = |offset: usize| {
+        let mut content = content.to_vec();
+        content[offset] ^= 0x10;
+        Some(content)
+    };
+    // In a segment's file: the tag, the length of a frame, and a hash.
+    let flips = [3, 23, 40, content.len() * 3 / 4, content.len() - 1].map(flip_bit);
+    let truncations = [0, content.len() - 1].map(|length| Some(content[..length].to_vec()));
+    [None].into_iter().chain(truncations).chain(flips).collect()
+}
+
+/// Returns the keys that need a peer.
+fn scrub_store(store: &Store) -> Vec<bytes::Bytes> {
+    let maintenance = SegmentMaintenance::new(store);
+    let mut cursor = maintenance.start_scrub(false).unwrap();
+    while maintenance.scrub_next(&mut cursor).unwrap().is_some() {}
+    maintenance.list_damaged_keys().unwrap()
+}
+
+/// A store whose one segment is recorded and has no closed successor, so that a start is quick.
+fn create_small_store() -> (Workload, tempfile::TempDir) {
+    let mut workload = Workload::new(5);
+    workload.log.push((Command::RaiseCommandVersion(4), None));
+    for payload_bytes in [5 << 20].into_iter().chain([100; 150]).chain([5 << 20]) {
+        workload.accept_request(payload_bytes);
+        workload.finish_request();
+    }
+    workload.prune_requests(1);
+    let (directory, mut store) = workload.create_store(None);
+    assert_eq!(list_records(&mut store).len(), 1);
+    (workload, directory)
+}
+
+#[test]
+fn damage_to_any_file_is_an_error_or_harmless_and_is_repaired() {
+    let (workload, peer_directory) = create_small_store();
+    let mut files = read_files(peer_directory.path());
+    let peer = Store::open(peer_directory.path()).unwrap();
+    let paths = Vec::from_iter(
+        files
+            .keys()
+            .filter(|path| path.starts_with("segments") || path.starts_with("terms"))
+            .cloned(),
+    );
+    assert_eq!(paths.len(), 3);
+    for path in paths {
+        let original = files.remove(&path).unwrap();
+        for (index, content) in list_damaged_versions(&original).into_iter().enumerate() {
+            let (label, directory) = (
+                format!("{} version {index}", path.display()),
+                write_files(&files),
+            );
+            if let Some(content) = content {
+                fs::create_dir_all(directory.path().join(&path).parent().unwrap()).unwrap();
+                fs::write(directory.path().join(&path), content).unwrap();
+            }
+            // A read that meets a damaged run ends the first start.
+            let first_result = workload.compare_with(&Store::open(directory.path()).unwrap());
+            let store = Store::open(directory.path()).unwrap();
+            let (second_result, keys) = (workload.compare_with(&store), scrub_store(&store));
+            let is_data = path.extension().unwrap() == "data";
+            assert!(
+                first_result.is_ok() || is_data || path.starts_with("terms"),
+                "{label}"
+            );
+            assert!(second_result.is_ok() || is_data, "{label}");
+            assert_eq!(keys.len(), usize::from(is_data), "{label}");
+            for key in keys {
+                let value = Scrubber::new(&peer).read_value(&key).unwrap().unwrap();
+                assert!(
+                    Scrubber::new(&store)
+                        .repair_value(&key, value.slice(1..))
+                        .is_err()
+                );
+                Scrubber::new(&store).repair_value(&key, value).unwrap();
+            }
+            assert!(scrub_store(&store).is_empty());
+            workload.compare_with(&store).expect(&label);
+        }
+        files.insert(path, original);
+    }
+}
+
+#[test]
+fn store_that_cannot_know_its_ids_does_not_open() {
+    let (_, directory) = create_small_store();
+    for name in ["segments", "terms"] {
+        fs::remove_dir_all(directory.path().join(name)).unwrap();
+    }
+    for _ in 0..2 {
+        let error = Store::open(directory.path()).err().unwrap();
+        assert!(error.to_string().contains("segment 0"), "{error}");
+    }
+}
+
+#[test]
+fn lost_data_file_stops_neither_a_joining_gateway_nor_a_repeated_request() {
+    let (mut workload, source_directory) = create_small_store();
+    list_files(&source_directory.path().join("segments"), "data")
+        .iter()
+        .for_each(|path| fs::remove_file(path).unwrap());
+    let (_directory, mut target) = open_store();
+    transfer_snapshot(
+        &mut Store::open(source_directory.path()).unwrap(),
+        &mut target,
+        usize::MAX,
+    );
+    (0..40).for_each(|_| workload.repeat_request());
+    workload.catch_up(&mut target, 1, INCARNATION);
+    assert!(workload.compare_with(&target).is_err());
+    let maintenance = SegmentMaintenance::new(&target);
+    assert_eq!(maintenance.list_damaged_keys().unwrap().len(), 1);
+}
+
+#[test]
+fn scrub_rebuilds_a_damaged_run_without_a_restart() {
+    let (workload, directory) = create_small_store();
+    let path = list_files(&directory.path().join("terms"), "run")
+        .pop_first()
+        .unwrap();
+    let mut content = fs::read(&path).unwrap();
+    content[4100] ^= 1;
+    fs::write(&path, content).unwrap();
+    let store = Store::open(directory.path()).unwrap();
+    assert!(scrub_store(&store).is_empty() && !path.exists());
+    workload.compare_with(&store).unwrap();
+}
+
+#[test]
+fn damaged_recent_requests_are_hidden_until_a_peer_that_has_recorded_them_supplies_them() {
+    let mut workload = Workload::with_segments(20);
+    let (directory, store) = workload.create_store(None);
+    drop(store);
+    let path = directory.path().join("generation-0/values/0000000000");
+    fs::write(&path, vec![1; fs::metadata(&path).unwrap().len() as usize]).unwrap();
+    for _ in 0..50 {
+        workload.accept_request(LARGE_PAYLOAD_BYTES);
+        workload.finish_request();
+    }
+    let (_peer_directory, peer) = workload.create_store(None);
+    let mut store = reopen_store(Store::open(directory.path()).unwrap(), directory.path());
+    assert!(
+        store
+            .get_reader()
+            .get_request(&workload.requests[1].header.id)
+            .is_err()
+    );
+    let (scrubber, peer_values) = (Scrubber::new(&store), Scrubber::new(&peer));
+    assert_eq!(scrubber.list_awaited_keys().len(), 3 * 20 - 1);
+    for key in scrubber.list_awaited_keys() {
+        scrubber
+            .repair_value(&key, peer_values.read_value(&key).unwrap().unwrap())
+            .unwrap();
+    }
+    workload.catch_up(&mut store, 10, INCARNATION);
+    workload.compare_with(&store).unwrap();
+}
