@@ -120,7 +120,7 @@ async fn serve(
     if let Some(listen) = config.metrics_listen {
         let mut registry = Registry::default();
         metrics.register(&mut registry);
-        let is_ready = move || metrics.has_leader.get() == 1;
+        let is_ready = move || metrics.has_leader.get() == 1 && metrics.is_warm.get() == 1;
         _metrics_server = Some(serve_metrics(listen, Arc::new(registry), is_ready).await?);
     }
     tracing::info!(listen = %listener.get_local_address(), "coordinator started");

@@ -11,6 +11,7 @@ mod covering;
 mod driver;
 mod editions;
 mod failure;
+mod gateway_watch;
 mod gateways;
 mod groups;
 mod hooks;
@@ -28,6 +29,7 @@ mod selection;
 mod signers;
 #[cfg(test)]
 mod tests;
+mod warm_up;
 
 pub use config::{Config, ExtraSets, SchedulingConfig};
 pub use driver::run;

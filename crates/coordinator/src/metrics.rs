@@ -29,6 +29,7 @@ pub struct Metrics {
     pub timeout_margin_microseconds: Gauge,
     /// 1 while a gateway leader is known.
     pub has_leader: Gauge,
+    pub is_warm: Gauge,
 }
 
 impl Metrics {
@@ -80,6 +81,7 @@ impl Metrics {
             ("queueing_delay_microseconds", "Median delay of replies beyond their round trips, or more if its tail is long", &self.queueing_delay_microseconds),
             ("timeout_margin_microseconds", "Time that a timeout adds to a member's round trip", &self.timeout_margin_microseconds),
             ("has_leader", "1 while a gateway leader is known", &self.has_leader),
+            ("is_warm", "1 once the signers have connected after the start", &self.is_warm),
         ];
         for (name, help, gauge) in gauges {
             registry.register(name, help, gauge.clone());

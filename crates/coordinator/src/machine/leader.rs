@@ -29,6 +29,7 @@ impl Coordinator {
             }
             GatewayToCoordinator::Ping { sent_at_us } => {
                 if self.is_gateway(&key) {
+                    self.gateway_watch.record_ping(now, key);
                     let signing_time = self.signers.get_typical_round_trip();
                     let pong = CoordinatorToGateway::Pong {
                         sent_at_us,
@@ -145,7 +146,11 @@ impl Coordinator {
             metrics,
             ..
         } = self;
-        let is_working = signers.check_reachability(now) && !self.identity.is_banned;
+        if self.gateway_watch.take_silence(now) {
+            signers.ping_all(now);
+        }
+        let is_warm = self.warm_up.check_is_over(now, &self.manifest, signers);
+        let is_working = signers.check_reachability(now) && is_warm && !self.identity.is_banned;
         gateways.send_status(now, signers.get_ready_count() * u32::from(is_working));
         if gateways.is_handover_expired(now) {
             requests.clear();
@@ -153,6 +158,7 @@ impl Coordinator {
         metrics
             .has_leader
             .set(gateways.get_leader().is_some().into());
+        metrics.is_warm.set(is_warm.into());
         metrics.ready_signers.set(signers.get_ready_count().into());
         metrics.pending_requests.set(requests.len() as i64);
         metrics.retained_attempts.set(attempts.len() as i64);

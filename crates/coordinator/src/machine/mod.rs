@@ -24,6 +24,7 @@ use crate::{
     attempts::Attempts,
     blame::{CheckQueue, Holds, OpenCases, Transcripts},
     covering::Covering,
+    gateway_watch::GatewayWatch,
     gateways::Gateways,
     groups::Groups,
     job::Outcome,
@@ -32,6 +33,7 @@ use crate::{
     requests::Requests,
     retry_budget::RetryBudget,
     signers::Signers,
+    warm_up::WarmUp,
 };
 
 struct Identity {
@@ -51,7 +53,9 @@ pub struct Coordinator {
     metrics: Metrics,
     rng: StdRng,
 
+    warm_up: WarmUp,
     gateways: Gateways,
+    gateway_watch: GatewayWatch,
     signers: Signers,
     groups: Groups,
     requests: Requests,
@@ -91,6 +95,8 @@ impl Coordinator {
             metrics: Metrics::default(),
             rng: StdRng::from_rng(rng),
             gateways: Gateways::new(config.get_credit()),
+            warm_up: WarmUp::default(),
+            gateway_watch: GatewayWatch::default(),
             groups: Groups::default(),
             requests: Requests::new(config.get_credit()),
             attempts: Attempts::default(),
@@ -275,7 +281,10 @@ impl Coordinator {
     fn disconnect_peer(&mut self, now: Duration, key: PublicKey) {
         match self.signers.find_index(&key) {
             Some(signer_index) => self.disconnect_signer(now, signer_index),
-            None => self.gateways.disconnect_gateway(now, key),
+            None => {
+                self.gateway_watch.remove_gateway(&key);
+                self.gateways.disconnect_gateway(now, key);
+            }
         }
     }
 }

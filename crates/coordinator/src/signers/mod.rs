@@ -46,6 +46,8 @@ pub const MAX_MEASURED_TIMEOUT: Duration = Duration::from_secs(1);
 pub const MAX_INITIAL_POOL_SIZE: usize = 512;
 /// Distance alone rarely makes a round trip longer.
 const WIDE_AREA_ROUND_TRIP: Duration = Duration::from_millis(200);
+/// A few times the CPU time of a ping.
+const PING_SPACING: Duration = Duration::from_micros(80);
 const ROUND_TRIP_SAMPLE_SIZE: usize = 128;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -398,6 +400,15 @@ impl Signers {
             self.send_ping(now, index);
         }
         !self.is_isolated(now)
+    }
+
+    /// Brings each signer's next ping forward.
+    pub fn ping_all(&mut self, now: Duration) {
+        let indices = (0..self.signers.len()).filter(|index| self.signers[*index].link.is_some());
+        for (index, order) in indices.zip(0..) {
+            self.timers
+                .advance(Timer::Ping(index), now + PING_SPACING * order);
+        }
     }
 
     pub fn are_all_quiet(&self, now: Duration) -> bool {

@@ -347,3 +347,56 @@ fn omitted_members_join_no_attempt_until_a_dispatch_of_a_leader_that_omits_none(
     network.dispatch_request(0, 1);
     network.wait_until_signed();
 }
+
+fn get_ready_signer_count(network: &Network) -> u32 {
+    match network.statuses[&network.get_gateway_key(0)] {
+        CoordinatorToGateway::Status {
+            ready_signer_count, ..
+        } => ready_signer_count,
+        _ => unreachable!("statuses holds only heartbeats"),
+    }
+}
+
+#[test]
+fn new_coordinator_reports_no_signers_until_its_groups_can_sign_or_none_connects() {
+    for (signer_count, expected_counts) in [(10, [10, 10]), (9, [0, 9])] {
+        let mut network = Network::new(create_single_set_config());
+        network.deliver_input(0, Input::Connected(network.get_gateway_key(0)));
+        for signer_index in 0..signer_count {
+            network.run_for(ms(500));
+            assert_eq!(get_ready_signer_count(&network), 0);
+            network.connect_signer(signer_index);
+        }
+        let counts = [40, 2000].map(|delay_ms| {
+            network.run_for(ms(delay_ms));
+            get_ready_signer_count(&network)
+        });
+        assert_eq!(counts, expected_counts);
+    }
+}
+
+#[test]
+fn idle_coordinator_learns_of_the_signers_that_are_lost_with_a_gateway() {
+    let mut network =
+        Network::with_groups(create_single_set_config(), 20, 100, Cryptography::Modelled);
+    network.start();
+    network.run_for(ms(60_000));
+    for step in 0..20 {
+        if step == 10 {
+            network.set_behavior(0..10, Behavior::Silent);
+        }
+        for gateway_index in usize::from(step >= 10)..3 {
+            let ping = GatewayToCoordinator::Ping { sent_at_us: step };
+            network.deliver_input(
+                0,
+                Input::Gateway(network.get_gateway_key(gateway_index), ping),
+            );
+        }
+        network.run_for(ms(50));
+    }
+    for group_index in 0..20 {
+        network.submit_requests(group_index, 1);
+    }
+    network.wait_until_signed();
+    assert_eq!(network.list_attempts().len(), 20);
+}

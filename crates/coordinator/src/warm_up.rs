@@ -1,0 +1,58 @@
+//! A coordinator that has just started takes no requests while its signers are still connecting.
+//!
+//! It could only report them as blocked, and the leader would then back off from their groups.
+
+use std::time::Duration;
+
+use frostproof_protocol::Manifest;
+
+use crate::signers::Signers;
+
+/// If no group can sign, the warm-up ends this long after the last new signer. A signer redials a
+/// restarted coordinator sooner.
+const MAX_QUIET_TIME: Duration = Duration::from_secs(2);
+const GROUP_SAMPLE_SIZE: usize = 1024;
+
+#[derive(Default)]
+pub struct WarmUp {
+    is_over: bool,
+    /// Only a new maximum counts, so a signer that keeps reconnecting delays nothing.
+    max_ready_count: u32,
+    last_signer_at: Duration,
+}
+
+impl WarmUp {
+    /// Call it with each heartbeat. The fewer groups lack members, the shorter is the pause in new
+    /// signers that ends the warm-up.
+    pub fn check_is_over(&mut self, now: Duration, manifest: &Manifest, signers: &Signers) -> bool {
+        if !self.is_over && signers.get_ready_count() == 0 {
+            // An operator may start the first signer only once the coordinator is ready.
+            return now >= MAX_QUIET_TIME;
+        }
+        if !self.is_over {
+            if signers.get_ready_count() > self.max_ready_count {
+                (self.max_ready_count, self.last_signer_at) = (signers.get_ready_count(), now);
+            }
+            let quiet_time = MAX_QUIET_TIME.mul_f32(estimate_blocked_fraction(manifest, signers));
+            self.is_over = now >= self.last_signer_at + quiet_time;
+        }
+        self.is_over
+    }
+}
+
+/// Returns the fraction of the groups that have fewer than t ready members.
+fn estimate_blocked_fraction(manifest: &Manifest, signers: &Signers) -> f32 {
+    let groups = manifest.get_groups();
+    let sample = groups
+        .values()
+        .step_by(groups.len() / GROUP_SAMPLE_SIZE + 1);
+    let (mut group_count, mut blocked_count) = (0, 0);
+    for group in sample.filter(|group| !group.retired) {
+        let ready_members = (group.descriptor.members.iter()).filter_map(|member| {
+            signers[signers.find_index(&member.operator_key)?].get_ready_link()
+        });
+        group_count += 1;
+        blocked_count += u32::from(ready_members.count() < group.descriptor.threshold.into());
+    }
+    blocked_count as f32 / group_count.max(1) as f32
+}
