@@ -326,8 +326,8 @@ impl Replica {
 
     /// Returns `None` without a leader.
     pub fn get_route(&self) -> Option<Route> {
-        let leader_index = self.status.receiver.borrow().leader_index?;
-        self.failover.get_route(leader_index)
+        let status = self.status.receiver.borrow();
+        (self.failover).get_route(status.leader_index.or(status.successor_index)?)
     }
 
     /// Sends `report` to the leader with every heartbeat from now on, so keep it under 1 KiB.
