@@ -1,8 +1,11 @@
 //! The in-toto statement, version 1, that binds a file name to a digest.
 
-use std::collections::BTreeMap;
+use std::{borrow::Cow, fmt};
 
-use serde::{Deserialize, de::IgnoredAny};
+use serde::{
+    Deserialize, Deserializer,
+    de::{Error, IgnoredAny, MapAccess, Visitor},
+};
 use serde_json::{Map, Value};
 
 pub const IN_TOTO_PAYLOAD_TYPE: &str = "application/vnd.in-toto+json";
@@ -13,29 +16,84 @@ const STATEMENT_TYPE: &str = "https://in-toto.io/Statement/v1";
 /// Its subjects have the same fields.
 const PREVIOUS_STATEMENT_TYPE: &str = "https://in-toto.io/Statement/v0.1";
 
-#[derive(Deserialize)]
 struct InTotoStatement {
-    #[serde(rename = "_type")]
     statement_type: String,
-    subject: Vec<Subject>,
+    subjects: Vec<Subject>,
 }
 
-#[derive(Deserialize)]
 pub(crate) struct Subject {
     /// Optional in the specification. Empty when absent, so that a name policy still sees the subject.
-    #[serde(default)]
     pub name: String,
-    #[serde(default)]
     pub digest: Map<String, Value>,
 }
 
-/// The keys of an object, whose values are skipped. `#[serde(flatten)]` would decode the values, and
-/// fail on a lone surrogate, deep nesting or a number beyond `f64`.
-type Keys = BTreeMap<String, IgnoredAny>;
+/// The two fields of an object that have the keys `keys`. Other values are skipped and not decoded, so
+/// a lone surrogate, deep nesting or a number beyond `f64` is no error there.
+struct FieldPair<A, B> {
+    keys: [&'static str; 2],
+    values: (Option<A>, Option<B>),
+}
 
-#[derive(Deserialize)]
-struct SubjectKeys {
-    subject: Vec<Keys>,
+impl<'de, A: Deserialize<'de>, B: Deserialize<'de>> FieldPair<A, B> {
+    fn parse<D: Deserializer<'de>>(
+        deserializer: D,
+        keys: [&'static str; 2],
+    ) -> Result<(Option<A>, Option<B>), D::Error> {
+        let values = (None, None);
+        deserializer.deserialize_map(Self { keys, values })
+    }
+}
+
+impl<'de, A: Deserialize<'de>, B: Deserialize<'de>> Visitor<'de> for FieldPair<A, B> {
+    type Value = (Option<A>, Option<B>);
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an object")
+    }
+
+    /// Rejects a repeated key, and the first key in another case: Go's encoding/json matches keys
+    /// without regard to case, so a Go verifier would read "Name" as the name that a member's policy
+    /// never saw.
+    fn visit_map<M: MapAccess<'de>>(mut self, mut map: M) -> Result<Self::Value, M::Error> {
+        #[derive(Deserialize)]
+        struct Key<'a>(#[serde(borrow)] Cow<'a, str>);
+        while let Some(Key(key)) = map.next_key()? {
+            let is_ambiguous = if key == self.keys[0] {
+                self.values.0.replace(map.next_value()?).is_some()
+            } else if key == self.keys[1] {
+                self.values.1.replace(map.next_value()?).is_some()
+            } else {
+                map.next_value::<IgnoredAny>()?;
+                let [left, right] =
+                    [&*key, self.keys[0]].map(|text| text.chars().flat_map(char::to_uppercase));
+                left.eq(right)
+            };
+            if is_ambiguous {
+                return Err(M::Error::custom(format_args!("the key {key} is ambiguous")));
+            }
+        }
+        Ok(self.values)
+    }
+}
+
+impl<'de> Deserialize<'de> for InTotoStatement {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (subjects, statement_type) = FieldPair::parse(deserializer, ["subject", "_type"])?;
+        Ok(Self {
+            statement_type: statement_type.ok_or_else(|| Error::missing_field("_type"))?,
+            subjects: subjects.ok_or_else(|| Error::missing_field("subject"))?,
+        })
+    }
+}
+
+impl<'de> Deserialize<'de> for Subject {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (name, digest) = FieldPair::parse(deserializer, ["name", "digest"])?;
+        Ok(Self {
+            name: name.unwrap_or_default(),
+            digest: digest.unwrap_or_default(),
+        })
+    }
 }
 
 /// The output depends only on the arguments, so a rerun yields the same statement.
@@ -62,16 +120,7 @@ pub(crate) fn parse_subjects(payload_type: &str, payload: &[u8]) -> Option<Vec<S
     }
     let text = str::from_utf8(payload).ok()?;
     let statement: InTotoStatement = serde_json::from_str(text).ok()?;
-    if ![STATEMENT_TYPE, PREVIOUS_STATEMENT_TYPE].contains(&&*statement.statement_type) {
-        return None;
-    }
-    // Go's encoding/json matches keys without regard to case, so a Go verifier would read "Name"
-    // as the name that a member's policy never saw. Serde already rejects an exact repetition.
-    let has_alias = |keys: &Keys, name: &str| {
-        (keys.keys()).any(|key| key != name && key.to_uppercase() == name.to_uppercase())
-    };
-    let subject_keys: SubjectKeys = serde_json::from_str(text).ok()?;
-    let is_ambiguous = has_alias(&serde_json::from_str(text).ok()?, "subject")
-        || (subject_keys.subject.iter()).any(|keys| has_alias(keys, "name"));
-    (!is_ambiguous).then_some(statement.subject)
+    [STATEMENT_TYPE, PREVIOUS_STATEMENT_TYPE]
+        .contains(&&*statement.statement_type)
+        .then_some(statement.subjects)
 }
