@@ -1,11 +1,11 @@
 //! Replaces each closed segment with a compressed copy of all its bytes, damaged ones included.
 //!
-//! The archive is durable and has been read back before the segment is deleted. Where a crash leaves
+//! The archive is durable and has been read back against its checksum before the segment is deleted. Where a crash leaves
 //! both, readers use the segment, and the next pass compresses it again.
 
 use std::{
-    fs::{self, File},
-    io::{self, BufRead, ErrorKind, Read},
+    fs,
+    io::{self, ErrorKind},
     path::Path,
 };
 
@@ -13,6 +13,7 @@ use frostproof_provision::files::{Access, replace_file_with};
 
 use super::{
     index::{INDEX_DIRECTORY, Index},
+    keys::SegmentKeys,
     segment::{get_archive_path, get_segment_path, list_segments, open_segment_file},
 };
 
@@ -32,14 +33,19 @@ pub(crate) fn archive_segments(directory: &Path, open_index: u64) -> io::Result<
     })?;
     for (segment_index, is_archived) in segments {
         if !is_archived {
-            compress_segment(directory, segment_index)?;
+            index.add_segment(segment_index, compress_segment(directory, segment_index)?)?;
+        } else if !index.has_segment(segment_index) {
+            let keys = match SegmentKeys::read(&get_archive_path(directory, segment_index)) {
+                Err(error) if error.raw_os_error().is_none() => SegmentKeys::for_damaged_segment(),
+                result => result?,
+            };
+            index.add_segment(segment_index, keys)?;
         }
-        index.add_segment(segment_index)?;
     }
     Ok(())
 }
 
-fn compress_segment(directory: &Path, index: u64) -> io::Result<()> {
+fn compress_segment(directory: &Path, index: u64) -> io::Result<SegmentKeys> {
     let path = get_segment_path(directory, index);
     let archive_path = get_archive_path(directory, index);
     replace_file_with(&archive_path, Access::Secret, |archive| {
@@ -48,25 +54,9 @@ fn compress_segment(directory: &Path, index: u64) -> io::Result<()> {
         io::copy(&mut open_segment_file(&path)?, &mut encoder)?;
         encoder.finish().map(drop)
     })?;
-    if !has_equal_bytes(open_segment_file(&archive_path)?, File::open(&path)?)? {
-        let message = format!("{} differs from its segment", archive_path.display());
-        return Err(io::Error::other(message));
-    }
-    fs::remove_file(path)
-}
-
-fn has_equal_bytes(mut left: impl BufRead, mut right: impl Read) -> io::Result<bool> {
-    let mut buffer = Vec::new();
-    loop {
-        let chunk = left.fill_buf()?;
-        buffer.clear();
-        let length = chunk.len();
-        (right.by_ref().take(length.max(1) as u64)).read_to_end(&mut buffer)?;
-        if chunk != buffer || length == 0 {
-            return Ok(chunk == buffer);
-        }
-        left.consume(length);
-    }
+    let keys = SegmentKeys::read(&archive_path)?;
+    fs::remove_file(path)?;
+    Ok(keys)
 }
 
 /// Deletes what a killed process was writing. Call it before anything writes to the log.

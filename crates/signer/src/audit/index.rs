@@ -11,79 +11,23 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use frostproof_protocol::{Hash, RequestId};
 use itertools::Itertools;
-use sha2::{Digest, Sha256};
 
 use super::{
-    AuditError, Event,
-    index_file::{IndexFile, OFFSET_MASK, TimeRange, get_path, parse_file_name, write_file},
-    reader::read_segment,
+    index_file::{IndexFile, OFFSET_MASK, get_path, parse_file_name, write_file},
+    keys::{Key, SegmentKeys},
 };
 
 pub(super) const INDEX_DIRECTORY: &str = "index";
 const MERGED_FILE_COUNT: u64 = 16;
 
-#[derive(Clone, Copy)]
-pub(super) enum Key<'a> {
-    /// The segment does not verify, so each search reads it and reports that.
-    Damaged,
-    Event(&'a str),
-    Group(&'a str),
-    Requester(&'a str),
-    RequestId(&'a RequestId),
-    StatementHash(&'a Hash),
-    /// A name or a digest.
-    Subject(&'a str),
-    IncompleteSubjects,
-}
-
-impl Key<'_> {
-    fn compute_fingerprint(self) -> u64 {
-        let (tag, bytes): (u8, &[u8]) = match self {
-            Self::Damaged => (0, &[]),
-            Self::Event(text) => (1, text.as_bytes()),
-            Self::Group(text) => (2, text.as_bytes()),
-            Self::Requester(text) => (3, text.as_bytes()),
-            Self::RequestId(id) => (4, &id.0),
-            Self::StatementHash(hash) => (5, &hash.0),
-            Self::Subject(text) => (6, text.as_bytes()),
-            Self::IncompleteSubjects => (7, &[]),
-        };
-        let digest = Sha256::new()
-            .chain_update([tag])
-            .chain_update(bytes)
-            .finalize();
-        u64::from_le_bytes(std::array::from_fn(|index| digest[index])) & !OFFSET_MASK
-    }
-}
-
-fn visit_keys(event: &Event, mut visit: impl FnMut(Key<'_>)) {
-    visit(Key::Event(event.get_kind()));
-    if let Some(group) = event.get_group() {
-        visit(Key::Group(group));
-    }
-    if let Some(hash) = event.get_statement_hash() {
-        visit(Key::StatementHash(&hash));
-    }
-    if let Some(statement) = event.get_statement() {
-        visit(Key::Requester(&statement.requester));
-        visit(Key::RequestId(&statement.request_id));
-        (statement.iter_subjects()).for_each(|text| visit(Key::Subject(text)));
-        if statement.has_incomplete_names() || statement.has_incomplete_digests() {
-            visit(Key::IncompleteSubjects);
-        }
-    }
-}
-
-/// A segment can match if it overlaps `unix_ms`, and has one key of each of `conditions`.
-pub(super) struct Query<'a> {
-    pub conditions: Vec<Vec<Key<'a>>>,
+/// A segment can match if it overlaps `unix_ms`, and has one fingerprint of each of `conditions`.
+pub(super) struct Query {
+    pub conditions: Vec<Vec<u64>>,
     pub unix_ms: Range<u64>,
 }
 
 pub(super) struct Index {
-    log_directory: PathBuf,
     directory: PathBuf,
     /// The start and the end of each file's segments. They overlap only after an interrupted merge.
     ranges: BTreeSet<(u64, u64)>,
@@ -102,15 +46,11 @@ impl Index {
                 }
             }
         }
-        Ok(Self {
-            log_directory: log_directory.to_owned(),
-            directory,
-            ranges,
-        })
+        Ok(Self { directory, ranges })
     }
 
     /// Returns the segments that cannot match `query`, and the damaged files.
-    pub fn find_excluded_segments(&self, query: &Query<'_>) -> (BTreeSet<u64>, Vec<PathBuf>) {
+    pub fn find_excluded_segments(&self, query: &Query) -> (BTreeSet<u64>, Vec<PathBuf>) {
         let (mut segments, mut damaged_paths) = (BTreeSet::new(), Vec::new());
         for range in self.ranges.iter().map(|(start, end)| *start..*end) {
             match self.query_file(&range, query) {
@@ -128,17 +68,17 @@ impl Index {
     }
 
     /// Returns the offsets of the segments that cannot match.
-    fn query_file(&self, range: &Range<u64>, query: &Query<'_>) -> io::Result<BTreeSet<usize>> {
+    fn query_file(&self, range: &Range<u64>, query: &Query) -> io::Result<BTreeSet<usize>> {
         let mut file = IndexFile::open(&self.directory, range)?;
         let mut excluded_offsets: BTreeSet<_> = (file.times.iter())
             .positions(|[earliest, latest]| {
                 *latest < query.unix_ms.start || *earliest >= query.unix_ms.end
             })
             .collect();
-        for keys in &query.conditions {
+        for fingerprints in &query.conditions {
             let mut offsets = BTreeSet::from_iter(0..file.times.len());
-            for key in keys {
-                for offset in file.find_offsets(key.compute_fingerprint())? {
+            for fingerprint in fingerprints {
+                for offset in file.find_offsets(*fingerprint)? {
                     offsets.remove(&offset);
                 }
             }
@@ -164,39 +104,16 @@ impl Index {
         Ok(())
     }
 
-    /// Does nothing if a file covers the segment.
-    pub fn add_segment(&mut self, index: u64) -> io::Result<()> {
-        let preceding_range = self.ranges.range(..=(index, u64::MAX)).next_back();
-        if preceding_range.is_some_and(|(_, end)| *end > index) {
-            return Ok(());
-        }
-        let mut entries = Vec::new();
-        let mut times: TimeRange = [u64::MAX, 0];
-        let result = read_segment(&self.log_directory, index, |entry| {
-            let unix_ms = entry.record.unix_ms;
-            times = [times[0].min(unix_ms), times[1].max(unix_ms)];
-            visit_keys(&entry.record.event, |key| {
-                entries.push(key.compute_fingerprint())
-            });
-        });
-        match result {
-            Ok(_) => {}
-            Err(AuditError::Read { cause, .. }) if cause.raw_os_error().is_some() => {
-                return Err(cause);
-            }
-            Err(_) => entries.push(Key::Damaged.compute_fingerprint()),
-        }
-        entries.sort_unstable();
-        entries.dedup();
+    pub fn has_segment(&self, index: u64) -> bool {
+        (self.ranges.range(..=(index, u64::MAX)).next_back()).is_some_and(|(_, end)| *end > index)
+    }
+
+    pub fn add_segment(&mut self, index: u64, keys: SegmentKeys) -> io::Result<()> {
+        assert!(!self.has_segment(index), "segment {index} is indexed");
         let mut range = index..index + 1;
-        let entry_count = entries.len() as u64;
-        write_file(
-            &self.directory,
-            &range,
-            &[times],
-            entry_count,
-            entries.into_iter().map(Ok),
-        )?;
+        let entry_count = keys.fingerprints.len() as u64;
+        let entries = keys.fingerprints.into_iter().map(Ok);
+        write_file(&self.directory, &range, &[keys.times], entry_count, entries)?;
         self.ranges.insert((range.start, range.end));
         while let Some(inputs) = self.find_mergeable_files(&range) {
             range = self.merge_files(&inputs)?;

@@ -5,6 +5,7 @@ mod archive;
 pub(crate) mod archive_tests;
 mod index;
 mod index_file;
+mod keys;
 mod reader;
 mod record;
 mod search;

@@ -109,9 +109,9 @@ impl StatementSummary {
     }
 }
 
-fn is_incomplete(texts: &[String], full_count: usize) -> bool {
-    let may_be_truncated = |text: &String| text.len() + char::MAX.len_utf8() > MAX_NAME_BYTES;
-    full_count > texts.len() || texts.iter().any(may_be_truncated)
+pub(super) fn is_incomplete(texts: &[impl AsRef<str>], full_count: usize) -> bool {
+    let may_be_truncated = |text: &str| text.len() + char::MAX.len_utf8() > MAX_NAME_BYTES;
+    full_count > texts.len() || texts.iter().any(|text| may_be_truncated(text.as_ref()))
 }
 
 impl Event {

@@ -10,7 +10,8 @@ use frostproof_protocol::{Hash, Name, RequestId};
 
 use super::{
     AuditError, Entry, Event, Record, TornTail,
-    index::{INDEX_DIRECTORY, Index, Key, Query},
+    index::{INDEX_DIRECTORY, Index, Query},
+    keys::Key,
     reader::{SegmentSummary, list_live_segments, read_segment},
     segment::INITIAL_HASH,
 };
@@ -81,12 +82,14 @@ impl Filter {
             && (self.unix_ms.as_ref()).is_none_or(|range| range.contains(unix_ms))
     }
 
-    fn build_query(&self) -> Query<'_> {
+    fn build_query(&self) -> Query {
+        let request_id = self.request_id.map(|id| id.to_string());
+        let statement_hash = self.statement_hash.map(|hash| hash.to_string());
         let keys = [
             self.group.as_deref().map(Key::Group),
             self.requester.as_deref().map(Key::Requester),
-            self.request_id.as_ref().map(Key::RequestId),
-            self.statement_hash.as_ref().map(Key::StatementHash),
+            request_id.as_deref().map(Key::RequestId),
+            statement_hash.as_deref().map(Key::StatementHash),
             self.event.as_deref().map(Key::Event),
         ];
         let subject_keys =
@@ -94,6 +97,7 @@ impl Filter {
         Query {
             conditions: (keys.into_iter().flatten().map(|key| vec![key]))
                 .chain(subject_keys)
+                .map(|keys| keys.into_iter().map(Key::compute_fingerprint).collect())
                 .collect(),
             unix_ms: self.unix_ms.clone().unwrap_or(0..u64::MAX),
         }

@@ -20,6 +20,8 @@ pub(super) const INITIAL_HASH: Hash = Hash([0; 32]);
 const LINE_PREFIX: &str = r#"{"hash":""#;
 const RECORD_PREFIX: &str = r#"","record":"#;
 const SYNCED_COUNT_PREFIX: &str = r#","synced_line_count":"#;
+/// That prefix, any count and the line's end.
+const MAX_SUFFIX_BYTES: usize = 48;
 const HASH_DIGIT_COUNT: usize = 64;
 const TYPICAL_LINE_BYTES: usize = 1280;
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -211,7 +213,9 @@ impl<R: BufRead> SegmentScanner<R> {
             return Ok(None);
         }
         self.head_hash = hash;
-        self.synced_line_count = parse_synced_line_count(&self.line);
+        // The field is the record's last.
+        let suffix_offset = self.line.len().saturating_sub(MAX_SUFFIX_BYTES);
+        self.synced_line_count = parse_synced_line_count(&self.line[suffix_offset..]);
         if self.synced_line_count == Some(self.line_count) {
             self.last_write_offset = self.verified_bytes;
         }

@@ -1,0 +1,129 @@
+//! The keys by which the index finds a segment.
+
+use std::{borrow::Cow, io, path::Path};
+
+use serde::Deserialize;
+use sha2::{Digest, Sha256};
+
+use super::{
+    AUDIT_LOG_VERSION,
+    index_file::{OFFSET_MASK, TimeRange},
+    record::is_incomplete,
+    segment::{SegmentScanner, Tail, open_segment_file},
+};
+
+/// Each text is a field's value as a record has it.
+pub(super) enum Key<'a> {
+    /// The segment does not verify, so each search reads it and reports that.
+    Damaged,
+    Event(&'a str),
+    Group(&'a str),
+    Requester(&'a str),
+    RequestId(&'a str),
+    StatementHash(&'a str),
+    /// A name or a digest.
+    Subject(&'a str),
+    IncompleteSubjects,
+}
+
+impl Key<'_> {
+    pub fn compute_fingerprint(self) -> u64 {
+        let (tag, text) = match self {
+            Self::Damaged => (0, ""),
+            Self::Event(text) => (1, text),
+            Self::Group(text) => (2, text),
+            Self::Requester(text) => (3, text),
+            Self::RequestId(text) => (4, text),
+            Self::StatementHash(text) => (5, text),
+            Self::Subject(text) => (6, text),
+            Self::IncompleteSubjects => (7, ""),
+        };
+        let digest = Sha256::new()
+            .chain_update([tag])
+            .chain_update(text)
+            .finalize();
+        u64::from_le_bytes(std::array::from_fn(|index| digest[index])) & !OFFSET_MASK
+    }
+}
+
+/// The indexed fields of a [`super::Record`], which takes several times as long to decode.
+#[derive(Deserialize)]
+struct KeyFields<'a> {
+    unix_ms: u64,
+    event: &'a str,
+    group: Option<&'a str>,
+    requester: Option<&'a str>,
+    request_id: Option<&'a str>,
+    statement_hash: Option<&'a str>,
+    digest: Option<&'a str>,
+    #[serde(default)]
+    names: Vec<Cow<'a, str>>,
+    #[serde(default)]
+    name_count: usize,
+    #[serde(default)]
+    digests: Vec<Cow<'a, str>>,
+    #[serde(default)]
+    digest_count: usize,
+}
+
+impl KeyFields<'_> {
+    fn iter_keys(&self) -> impl Iterator<Item = Key<'_>> {
+        let has_incomplete_list = is_incomplete(&self.names, self.name_count)
+            || is_incomplete(&self.digests, self.digest_count);
+        let keys = [
+            Some(Key::Event(self.event)),
+            self.group.map(Key::Group),
+            self.requester.map(Key::Requester),
+            self.request_id.map(Key::RequestId),
+            self.statement_hash.map(Key::StatementHash),
+            self.digest.map(Key::Subject),
+            has_incomplete_list.then_some(Key::IncompleteSubjects),
+        ];
+        let subjects = self.names.iter().chain(&self.digests);
+        (keys.into_iter().flatten()).chain(subjects.map(|text| Key::Subject(text)))
+    }
+}
+
+pub(super) struct SegmentKeys {
+    /// Sorted and distinct.
+    pub fingerprints: Vec<u64>,
+    pub times: TimeRange,
+}
+
+impl SegmentKeys {
+    pub fn for_damaged_segment() -> Self {
+        Self {
+            fingerprints: vec![Key::Damaged.compute_fingerprint()],
+            times: [0, u64::MAX],
+        }
+    }
+
+    /// Reads all of the archive at `path`, so success shows that its checksum matches.
+    pub fn read(path: &Path) -> io::Result<Self> {
+        let mut reader = open_segment_file(path)?;
+        let mut scanner = SegmentScanner::new(&mut reader);
+        let (mut fingerprints, mut times) = (Vec::new(), [u64::MAX, 0]);
+        let mut is_intact = true;
+        while let Some(json) = scanner.read_record()? {
+            match serde_json::from_str::<KeyFields>(json) {
+                Ok(fields) => {
+                    times = [times[0].min(fields.unix_ms), times[1].max(fields.unix_ms)];
+                    fingerprints.extend(fields.iter_keys().map(Key::compute_fingerprint));
+                }
+                Err(_) => is_intact = false,
+            }
+        }
+        is_intact &= matches!(scanner.classify_tail()?, Tail::Padding | Tail::Torn { .. })
+            && (scanner.header).is_some_and(|header| header.version == AUDIT_LOG_VERSION);
+        io::copy(&mut reader, &mut io::sink())?;
+        fingerprints.sort_unstable();
+        fingerprints.dedup();
+        Ok(match is_intact {
+            true => Self {
+                fingerprints,
+                times,
+            },
+            false => Self::for_damaged_segment(),
+        })
+    }
+}
