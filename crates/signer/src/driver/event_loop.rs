@@ -22,8 +22,8 @@ use tokio::{
 };
 
 use super::{
-    bundle_directory::BundleDirectory, clock::Clock, policy_hook::HookRunner,
-    reply_buffer::ReplyBuffer, storage::Storage,
+    bundle_directory::BundleDirectory, clock::Clock, file_watch::FileWatch,
+    policy_hook::HookRunner, reply_buffer::ReplyBuffer, storage::Storage,
 };
 use crate::{Incoming, Keyring, Metrics, Outgoing, Output, Policy, Signer, Time};
 
@@ -39,6 +39,7 @@ pub(super) struct Environment {
     pub bundles: BundleDirectory,
     pub storage: Storage,
     pub vm_generation: VmGeneration,
+    pub approvals_watch: FileWatch,
     pub hook_runner: Option<Arc<HookRunner>>,
 }
 
@@ -59,6 +60,8 @@ struct State {
     /// Wakes [`EventLoop::run`].
     waker: Waker,
     timer: Pin<Box<Sleep>>,
+    /// Of `timer`, by `clock`.
+    timer_deadline: Duration,
     /// Inputs then only queue their work, so that all links are read between slices.
     has_backlog: bool,
 }
@@ -78,6 +81,7 @@ impl EventLoop {
                 synced_batch_number: 0,
                 waker: Waker::noop().clone(),
                 timer: Box::pin(tokio::time::sleep(Duration::MAX)),
+                timer_deadline: Duration::MAX,
                 has_backlog: true,
             })
         }))
@@ -169,14 +173,18 @@ impl State {
             self.signer.handle_audit_log_synced(now, batch_number);
             self.perform_outputs();
         }
-        let deadline = self.signer.get_next_timeout();
-        self.has_backlog = is_due(deadline, now);
-        // A timer that fires early costs one empty poll, which is cheaper than a reset per input.
-        if let Some(deadline) = deadline.map(|at| self.clock.get_instant(at).into())
-            && !self.has_backlog
-            && (self.timer.is_elapsed() || deadline < self.timer.deadline())
-        {
-            self.timer.as_mut().reset(deadline);
+        self.signer.flush_early(now);
+        self.perform_outputs();
+        let poll_deadline = self.environment.approvals_watch.poll_files(now.monotonic);
+        let deadline =
+            (self.signer.get_next_timeout()).map_or(poll_deadline, |at| at.min(poll_deadline));
+        self.has_backlog = deadline <= now.monotonic;
+        if !self.has_backlog && (deadline != self.timer_deadline || self.timer.is_elapsed()) {
+            self.timer_deadline = deadline;
+            // After a `reset` to a later time, tokio would still wake the thread at the earlier one.
+            (self.timer).set(tokio::time::sleep_until(
+                self.clock.get_instant(deadline).into(),
+            ));
             // Without `unconstrained`, a task that has used up its budget would register no waker.
             let timer = pin!(unconstrained(self.timer.as_mut()));
             self.has_backlog = timer.poll(&mut Context::from_waker(&self.waker)).is_ready();

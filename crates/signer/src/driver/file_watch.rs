@@ -1,19 +1,25 @@
-//! Notices that a file was written, replaced or deleted, by polling its metadata.
+//! Notices that files were written, replaced or deleted, by polling their metadata.
+//!
+//! A wake-up costs far more than a poll, so the event loop polls when it is awake anyway, and needs
+//! its timer only when it is idle.
 
 use std::{
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::Notify;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// With the reload, a change takes effect within a second.
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(900);
 
 pub(super) struct FileWatch {
-    path: PathBuf,
-    version: Option<FileVersion>,
-    next_poll_at: Instant,
+    files: Vec<(PathBuf, Option<FileVersion>)>,
+    polled_at: Duration,
+    changed: Arc<Notify>,
 }
 
 /// The modification time would not do: `cp -p` sets it, and two writes can share it.
@@ -25,22 +31,30 @@ struct FileVersion {
 }
 
 impl FileWatch {
-    pub fn new(path: PathBuf) -> Self {
+    /// `changed` is notified of each change after this call.
+    pub fn new(paths: impl IntoIterator<Item = PathBuf>, changed: Arc<Notify>) -> Self {
+        let files = paths
+            .into_iter()
+            .map(|path| (path.clone(), get_version(&path)));
         Self {
-            version: get_version(&path),
-            next_poll_at: Instant::now(),
-            path,
+            files: files.collect(),
+            polled_at: Duration::ZERO,
+            changed,
         }
     }
 
-    /// Returns once the file has changed since the last return. Cancel-safe.
-    pub async fn wait_for_change(&mut self) {
-        let previous = self.version;
-        while self.version == previous {
-            sleep_until(self.next_poll_at).await;
-            self.next_poll_at = Instant::now() + POLL_INTERVAL;
-            self.version = get_version(&self.path);
+    /// Returns the time by which it must be called again.
+    pub fn poll_files(&mut self, now: Duration) -> Duration {
+        if now >= self.polled_at + MIN_POLL_INTERVAL {
+            self.polled_at = now;
+            for (path, version) in &mut self.files {
+                let previous = std::mem::replace(version, get_version(path));
+                if *version != previous {
+                    self.changed.notify_one();
+                }
+            }
         }
+        self.polled_at + MAX_POLL_INTERVAL
     }
 }
 

@@ -31,7 +31,7 @@ use frostproof_node::{
 use frostproof_protocol::{Manifest, get_public_key, wire::MAX_FRAME_BYTES};
 use frostproof_provision::{EnrollmentFile, approvals::Decisions};
 use frostproof_transport::{ADDRESS_DIRECTORY_NAME, Identity, LinkOptions};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 
 use self::{
     bundle_directory::BundleDirectory,
@@ -64,9 +64,12 @@ async fn serve(
     let mut shutdown = pin!(wait_for_shutdown());
     let reload_signal = ReloadSignal::install();
     let vm_generation = VmGeneration::open(config.vmclock_device.as_deref())?;
-    let mut approvals_watch = FileWatch::new(config.get_approvals_path());
     let decisions_path = Decisions::get_path(&config.key_file, &config.get_approvals_path());
-    let mut decisions_watch = FileWatch::new(decisions_path.clone());
+    let approvals_changed = Arc::new(Notify::new());
+    let approvals_watch = FileWatch::new(
+        [config.get_approvals_path(), decisions_path.clone()],
+        approvals_changed.clone(),
+    );
     let metrics = Metrics::default();
     let (loader, mut keyring) =
         KeyringLoader::load_at_start(config.clone(), metrics.reload_errors.clone())?;
@@ -137,6 +140,7 @@ async fn serve(
         bundles,
         storage: storage.clone(),
         vm_generation,
+        approvals_watch,
         hook_runner: config.policy.hook.clone().map(HookRunner::new),
     };
     let event_loop = EventLoop::new(signer, environment);
@@ -168,8 +172,7 @@ async fn serve(
         loop {
             let (cause, reload) = tokio::select! {
                 reload = reloads.wait_for_reload() => (ReloadCause::Request, reload),
-                () = approvals_watch.wait_for_change() => (ReloadCause::ApprovalsChange, reloads.start_reload()),
-                () = decisions_watch.wait_for_change() => (ReloadCause::ApprovalsChange, reloads.start_reload()),
+                () = approvals_changed.notified() => (ReloadCause::ApprovalsChange, reloads.start_reload()),
                 () = tokio::time::sleep(RELOAD_RETRY_DELAY), if loader.needs_retry() => {
                     (ReloadCause::Retry, reloads.start_reload())
                 }

@@ -71,6 +71,8 @@ use crate::{
 
 /// Header reports share one timer with the audit records that no share waits for.
 const FLUSH_DELAY: Duration = Duration::from_secs(1);
+/// A flush may happen this much earlier.
+const FLUSH_SLACK: Duration = Duration::from_millis(250);
 /// A further attempt of one of this many statements needs no verdict, token or audit record.
 const RECENT_STATEMENT_COUNT: usize = 4096;
 /// A larger step of the wall clock against the monotonic clock drops all nonces.
@@ -286,6 +288,17 @@ impl Signer {
             self.flush_buffers();
         }
         if is_due(self.flush_deadline) {
+            self.flush_buffers();
+        }
+    }
+
+    /// Runs a flush that is nearly due, which saves the wake-up for it. A resend keeps its own pace.
+    pub fn flush_early(&mut self, now: Time) {
+        if (self.flush_deadline).is_some_and(|at| at <= now.monotonic + FLUSH_SLACK)
+            && !self.headers.is_resending()
+            && !self.has_link_work()
+        {
+            self.advance_time(now);
             self.flush_buffers();
         }
     }
