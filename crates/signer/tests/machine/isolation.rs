@@ -9,7 +9,7 @@ use std::{
 
 use frostproof_protocol::{
     Statement,
-    wire::{GatewayToSigner, SignRequest},
+    wire::{GatewayToSigner, MAX_POOL_SIZE, SignRequest},
 };
 use frostproof_signer::{Incoming, PolicyVerdict, fixture::create_statement};
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
@@ -392,7 +392,7 @@ fn full_group_leaves_room_for_another_on_the_same_link() {
     let mut harness = start_signer();
     let mut request = harness.create_request(0, "a");
     request.commitments.clear();
-    for _ in 0..5000 {
+    for _ in 0..5 * MAX_POOL_SIZE {
         harness.queue_request(0, &request);
     }
     let counters = queue_files(&mut harness, (0, 1), 0..1);

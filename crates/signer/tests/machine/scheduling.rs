@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use frostproof_protocol::{
     Statement,
-    wire::{CoordinatorToSigner, DeclineReason::*},
+    wire::{CoordinatorToSigner, DeclineReason::*, MAX_POOL_SIZE},
 };
 use frostproof_signer::Limits;
 
@@ -106,18 +106,15 @@ fn bounds_the_queue_and_answers_every_request() {
     let mut harness = start_signer();
     let mut request = harness.create_request(0, "a");
     request.commitments.clear();
-    for _ in 0..3000 {
+    for _ in 0..2 * MAX_POOL_SIZE + 952 {
         harness.queue_request(0, &request);
     }
     harness.queue_from_coordinator(0, CoordinatorToSigner::Ping { token: 5 });
     harness.run_until_idle();
-    assert_eq!(harness.replies.len(), 3000);
+    assert_eq!(harness.replies.len(), 2 * MAX_POOL_SIZE + 952);
     assert_eq!(harness.pong_tokens, [5]);
     let is_limited = |reply: &&Reply| reply.outcome == RoundOutcome::Decline(RateLimited);
-    assert_eq!(
-        harness.replies.iter().filter(is_limited).count(),
-        3000 - 2048
-    );
+    assert_eq!(harness.replies.iter().filter(is_limited).count(), 952);
 }
 
 #[test]
