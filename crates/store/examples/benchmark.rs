@@ -32,6 +32,10 @@ use frostproof_store::{
 };
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
+/// As in a gateway, where other threads free most blocks.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const GROUP_COUNT: f64 = 4000.0;
 const STORED_PAYLOAD_BYTES: usize = 300;
 const BATCH_INTERVAL: Duration = Duration::from_millis(2);
@@ -350,7 +354,12 @@ fn encode_commands((request, origin, outcome): (Request, RequestOrigin, Outcome)
 
 /// Returns the CPU time, the reads and the written bytes of the live threads, summed by thread name.
 fn read_usage() -> Result<BTreeMap<String, f64>, Box<dyn Error>> {
-    let mut usage = BTreeMap::new();
+    let process_time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    let total_us = Duration::try_from(process_time)?.as_secs_f64() * 1e6;
+    let mut usage = BTreeMap::from([(
+        "CPU µs of all threads, also ended ones,".to_owned(),
+        total_us,
+    )]);
     for task in fs::read_dir("/proc/self/task")? {
         let task = task?.path();
         let [Ok(name), Ok(schedstat), Ok(counters)] =

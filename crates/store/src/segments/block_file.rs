@@ -9,7 +9,7 @@
 //! The file's hash is the SHA-256 of the tag and the descriptors without the frames' lengths. So it
 //! is the same on gateways whose compressors differ.
 
-use std::{io, ops::Range};
+use std::{cell::RefCell, io, ops::Range};
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
@@ -150,7 +150,13 @@ impl BlockTable {
 
     pub(super) fn decode_block(&self, block_index: u32, frame: &[u8]) -> io::Result<Bytes> {
         let (_, block_length, hash) = self.get_descriptor(block_index);
-        match zstd::bulk::decompress(frame, block_length as usize) {
+        thread_local! {
+            /// Creating one takes longer than most blocks.
+            static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+        }
+        match DECOMPRESSOR
+            .with_borrow_mut(|decompressor| decompressor.decompress(frame, block_length as usize))
+        {
             Ok(block) if Hash::digest(&block) == hash => Ok(block.into()),
             _ => Err(create_format_error(format_args!(
                 "block {block_index} fails its hash"
