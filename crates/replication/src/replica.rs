@@ -7,8 +7,11 @@ use bytes::Bytes;
 use frostproof_transport::{
     Acceptor, Connector, Identity, TcpAcceptor, TcpConnector, spawn_listener_with_acceptor,
 };
+use futures::FutureExt;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{sleep, timeout};
 
+use crate::config::LEADER_TIMEOUT;
 use crate::error::{CallError, STOPPED_CAUSE, describe_send_error};
 use crate::failover::{FailoverHandle, HandoverCause, HandoverPriority, Route};
 use crate::headers::HeaderTable;
@@ -23,7 +26,7 @@ use crate::revoked_keys::RevokedKeys;
 use crate::rpc::LINK_EVENT_CAPACITY;
 use crate::status::StatusReader;
 use crate::storage::Storage;
-use crate::tasks::{NodeInputs, StopMode, run_tasks};
+use crate::tasks::{NodeInputs, run_tasks};
 use crate::{
     Error, MAX_COMMAND_BYTES, Peer, PrepareError, ProposeError, ReadBarrierError, ReplicaConfig,
     StateMachine, Status,
@@ -35,7 +38,7 @@ pub struct Replica {
     /// Indexed by `ProposalClass`.
     proposals: [mpsc::Sender<Proposal>; 2],
     barriers: mpsc::Sender<BarrierSender>,
-    stop: mpsc::Sender<StopMode>,
+    stop: mpsc::Sender<()>,
     status: StatusReader,
     leader_report: watch::Sender<Bytes>,
     failure: watch::Receiver<Option<Error>>,
@@ -378,22 +381,46 @@ impl Replica {
         }
     }
 
-    /// Transfers leadership if this replica has it, and stops.
+    /// Makes this replica a follower for good. If it leads, it transfers, and returns once the calls
+    /// that the transfer has delayed should be complete: without its vote, their commits may be slower.
+    pub async fn resign(&self) {
+        let mut status = self.watch_status();
+        let Some((own_index, expected_wait)) = self.failover.start_resignation() else {
+            return;
+        };
+        if status.borrow().leader_index != Some(own_index) || status.borrow().voter_names.len() == 1
+        {
+            return;
+        }
+        let has_successor =
+            |status: &Status| status.leader_index.is_some_and(|index| index != own_index);
+        if timeout(LEADER_TIMEOUT, status.wait_for(has_successor).map(drop))
+            .await
+            .is_err()
+        {
+            return tracing::warn!("leadership transfer timed out");
+        }
+        let completion = async {
+            if self.read_barrier().await.is_ok() {
+                sleep(expected_wait).await;
+            }
+        };
+        let _ = timeout(LEADER_TIMEOUT, completion).await;
+    }
+
+    /// [Resigns](Replica::resign), and stops.
     ///
     /// For a replica from [`Replica::start`], the state machine is dropped and the data directory
     /// and listen address are free on return. Unfinished proposals end as `OutcomeUnknown`.
     pub async fn shutdown(&self) {
-        self.stop_node(StopMode::TransferLeadership).await;
+        self.resign().await;
+        self.abort().await;
     }
 
     /// Like [`Replica::shutdown`] without the transfer: to peers it looks like a crash.
     pub async fn abort(&self) {
-        self.stop_node(StopMode::Immediate).await;
-    }
-
-    async fn stop_node(&self, mode: StopMode) {
         // A full or closed channel means that the node is already stopping.
-        let _ = self.stop.try_send(mode);
+        let _ = self.stop.try_send(());
         let _ = self.running.clone().changed().await;
     }
 }

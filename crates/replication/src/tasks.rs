@@ -5,13 +5,11 @@ use std::sync::Arc;
 use frostproof_transport::LinkEvent;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
 
 use crate::applier::{Raft, RaftApplier};
 use crate::begin_term::begin_terms;
 use crate::compaction::compact_log;
-use crate::config::LEADER_TIMEOUT;
-use crate::failover::{FailoverDriver, HandoverCause};
+use crate::failover::FailoverDriver;
 use crate::leader_router::LEADER_RETRY_DELAY;
 use crate::log_pins::renew_pins;
 use crate::membership_change::{MembershipDriver, PreparationCall};
@@ -23,11 +21,6 @@ use crate::read_barrier::BarrierSender;
 use crate::revocation::exchange_reports;
 use crate::{Error, GateState};
 
-pub(crate) enum StopMode {
-    TransferLeadership,
-    Immediate,
-}
-
 pub(crate) struct NodeInputs {
     pub link_events: mpsc::Receiver<LinkEvent>,
     /// Indexed by `ProposalClass`.
@@ -35,7 +28,7 @@ pub(crate) struct NodeInputs {
     pub preparations: mpsc::Receiver<PreparationCall>,
     pub barriers: mpsc::Receiver<BarrierSender>,
     /// Closing the channel stops the node too.
-    pub stop: mpsc::Receiver<StopMode>,
+    pub stop: mpsc::Receiver<()>,
 }
 
 /// Runs until the node is told to stop or fails. A failure is published before the tasks end.
@@ -108,9 +101,7 @@ pub(crate) async fn run_tasks(
                 failure.send_replace(Some(error));
             }
         }
-        mode = stop.recv() => if let Some(StopMode::TransferLeadership) = mode {
-            transfer_leadership(&node).await;
-        },
+        _ = stop.recv() => {}
     }
     tasks.shutdown().await;
     node.status
@@ -178,24 +169,5 @@ async fn run_raft(node: &Node) -> Result<(), Error> {
         error = failover.run() => Err(error),
         never = begin_terms(raft, &node.storage.applier, node.status.subscribe(), node.config.witnesses.as_deref()) => match never {},
         never = open_gate => match never {},
-    }
-}
-
-/// If this replica leads, waits until a peer has taken over.
-async fn transfer_leadership(node: &Node) {
-    let Some(own_index) = node.peers.find_node_id(&node.peers.own_key) else {
-        return;
-    };
-    node.failover.request_handover(HandoverCause::Shutdown);
-    if node.status.borrow().leader_index != Some(own_index)
-        || node.status.borrow().voter_names.len() == 1
-    {
-        return;
-    }
-    let mut status = node.status.subscribe();
-    let succession =
-        status.wait_for(|status| status.leader_index.is_some_and(|index| index != own_index));
-    if timeout(LEADER_TIMEOUT, succession).await.is_err() {
-        tracing::warn!("leadership transfer timed out");
     }
 }

@@ -79,6 +79,19 @@ impl FailoverHandle {
             .handle_succession(self.get_now(), successor_index);
     }
 
+    /// Returns this replica's node id and a request's expected wait under it, or `None` if it has resigned before.
+    pub fn start_resignation(&self) -> Option<(usize, Duration)> {
+        let mut monitor = self.monitor.lock();
+        if monitor.is_stopping() {
+            return None;
+        }
+        let mut waits = monitor.list_expected_waits().into_iter();
+        let wait = waits.find_map(|(index, wait)| (index == monitor.node_index).then_some(wait));
+        monitor.request_handover(HandoverCause::Shutdown);
+        self.poll_request.notify_one();
+        Some((monitor.node_index, wait.unwrap_or_default()))
+    }
+
     pub fn request_handover(&self, cause: HandoverCause) {
         self.monitor.lock().request_handover(cause);
         self.poll_request.notify_one();

@@ -158,7 +158,7 @@ impl ClusterMonitor {
         }
     }
 
-    fn is_stopping(&self) -> bool {
+    pub fn is_stopping(&self) -> bool {
         self.handover_request == Some(HandoverCause::Shutdown)
     }
 

@@ -12,8 +12,8 @@ use frostproof_replication::{
     ProposeError, Replica, ReplicaConfig, StateMachine, Status, initialize,
 };
 use frostproof_transport::{Acceptor, BoxedStream, Connector, StreamFuture};
-use futures::FutureExt;
 use tempfile::TempDir;
+use tokio::sync::Notify;
 use turmoil::Sim;
 use turmoil::net::{TcpListener, TcpStream};
 
@@ -67,6 +67,7 @@ struct History {
     /// By node index: the longest proposal or read barrier, in simulated time.
     longest_waits: BTreeMap<usize, Duration>,
     nodes: BTreeMap<usize, (Replica, TestMachine)>,
+    stop_signals: BTreeMap<usize, Rc<Notify>>,
 }
 
 async fn record_wait<T>(
@@ -170,7 +171,13 @@ async fn run_host(config: ReplicaConfig, history: Rc<RefCell<History>>) -> turmo
         .borrow_mut()
         .nodes
         .insert(node_index, (replica.clone(), machine.clone()));
+    let stop_signal = Rc::new(Notify::new());
+    (history.borrow_mut().stop_signals).insert(node_index, stop_signal.clone());
     tokio::select! {
+        () = stop_signal.notified() => {
+            replica.shutdown().await;
+            Ok(())
+        }
         error = replica.wait_for_failure() => Err(error.into()),
         never = run_client(node_index, &replica, &machine, &history) => never,
     }
@@ -343,7 +350,7 @@ impl Cluster {
 
     /// Starts an orderly stop.
     pub fn stop_node(&self, index: usize) {
-        assert!(self.get_replica(index).shutdown().now_or_never().is_none());
+        self.history.borrow().stop_signals[&index].notify_one();
     }
 
     pub fn start_node(&mut self, index: usize) {

@@ -85,5 +85,5 @@ fn stopping_leader_transfers_within_its_region() {
     }
     assert!(cluster.get_status(successor).leading_term.is_some());
     let wait = cluster.take_longest_wait(&[successor]);
-    assert!(wait < MILLISECOND * (120 + 90) + ROUNDING, "{wait:?}");
+    assert!(wait < MILLISECOND * (120 + 60) + ROUNDING / 2, "{wait:?}");
 }
