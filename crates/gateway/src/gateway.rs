@@ -24,6 +24,7 @@ use crate::{
     dispatch::{DeclineAnswer, Dispatcher},
     handover::{Handover, Stall},
     reports::Reports,
+    stall_hints::StallHints,
     timekeeper::Timekeeper,
     verification::{Check, CheckResult},
 };
@@ -47,6 +48,7 @@ pub struct Gateway {
     blame: Blame,
     announcements: Announcements,
     reports: Reports,
+    stall_hints: StallHints,
     timekeeper: Timekeeper,
 }
 
@@ -85,6 +87,7 @@ impl Gateway {
             blame: Blame::new(),
             announcements: Announcements::default(),
             reports: Reports::default(),
+            stall_hints: StallHints::default(),
             timekeeper: Timekeeper::default(),
         };
         for event in subscription.initial_events {
@@ -317,6 +320,9 @@ impl Gateway {
             }
             CoordinatorToGateway::Retained { request_ids } => {
                 self.dispatcher.handle_retained(context, index, request_ids)
+            }
+            CoordinatorToGateway::SignerStalled(signer) => {
+                self.stall_hints.relay_hint(context, sender, signer)
             }
             CoordinatorToGateway::SlowSigners(_) => {}
         }

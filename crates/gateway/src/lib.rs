@@ -18,6 +18,7 @@ mod hooks;
 mod metrics;
 mod omissions;
 mod reports;
+mod stall_hints;
 mod timekeeper;
 mod verification;
 mod witnesses;

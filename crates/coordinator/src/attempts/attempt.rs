@@ -38,7 +38,7 @@ pub struct Slot {
     /// The member's latency and timeout for a single request that finds no queue.
     pub latency: Duration,
     pub idle_timeout: Duration,
-    /// `timeout` was shortened, and holds only while the member sends no share at all.
+    /// `timeout` was shortened, and only the member's other shares extend it.
     pub is_straggler: bool,
 }
 
@@ -49,12 +49,16 @@ impl Slot {
     pub fn compute_extended_timeout(&self, attempt: &Attempt, signers: &Signers) -> Duration {
         let share_offset = (signers[self.signer_index].get_ready_link())
             .and_then(|link| link.last_share_at.checked_sub(attempt.sent_at));
-        if self.is_straggler && share_offset.is_none() {
-            return self.timeout;
-        }
         let margin = signers.get_extended_margin(attempt.class);
         let min_timeout = self.base_timeout + margin;
         let max_timeout = min_timeout + margin * self.preceding_round_count;
+        let (min_timeout, margin) = match self.is_straggler {
+            true => (
+                Duration::ZERO,
+                signers.get_timeout_margin(TrafficClass::Single),
+            ),
+            false => (min_timeout, margin),
+        };
         share_offset
             .map_or(min_timeout, |offset| {
                 (offset + SILENCE_TIMEOUT + margin).clamp(min_timeout, max_timeout)

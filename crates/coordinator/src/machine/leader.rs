@@ -96,6 +96,11 @@ impl Coordinator {
                 descriptor_hash,
                 member_mask,
             } => self.omissions.set_mask(descriptor_hash, member_mask),
+            GatewayToCoordinator::SignerStalled(key) => {
+                if let Some(signer_index) = self.signers.find_index(&key) {
+                    self.signers.handle_stall_hint(now, signer_index);
+                }
+            }
             GatewayToCoordinator::QueryDecline { query, nonce } => {
                 self.relay_decline_query(query, nonce)
             }

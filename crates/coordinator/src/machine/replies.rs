@@ -211,6 +211,17 @@ impl Coordinator {
             && !has_member(attempt.late_mask, member)
         {
             attempt.late_mask |= 1 << member;
+            // Each other coordinator would lose an attempt to the same stall. Several late members show
+            // a common cause, and one that has sent anything since the package is only busy.
+            let signer = &self.signers[signer_index];
+            if (attempt.pending_mask & attempt.late_mask).count_ones() == 1
+                && (signer.get_ready_link()).is_some_and(|link| {
+                    link.last_message_at < attempt.sent_at && !link.is_silent(attempt.sent_at)
+                })
+                && !signer.is_demoted_for_timeout()
+            {
+                (self.gateways).send_to_leader(CoordinatorToGateway::SignerStalled(signer.key));
+            }
             self.fail_member(now, round_counter, member, Failure::Timeout);
             self.advance_attempt(round_counter);
         }

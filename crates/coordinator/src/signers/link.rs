@@ -44,6 +44,8 @@ pub struct Link {
     pub silent_at: Option<Duration>,
     pub last_message_at: Duration,
     pub last_share_at: Duration,
+    /// Until then, other coordinators' hints about the signer are ignored.
+    pub next_hint_at: Duration,
     /// The relayed `QueryDecline` messages that the signer has not answered.
     pub pending_query_count: u32,
     /// The cost of each attempt in which this signer is an expired member, by round counter.
@@ -139,7 +141,7 @@ impl Link {
             true => MAX_POOL_SIZE - MAX_INITIAL_POOL_SIZE,
             false => MAX_INITIAL_POOL_SIZE,
         };
-        (initial_size.min(MAX_INITIAL_POOL_SIZE))
+        (initial_size.clamp(MAX_INITIAL_POOL_SIZE / 2, MAX_INITIAL_POOL_SIZE))
             .max(measured_size + RESERVE_SIZE)
             .min(max_size)
     }

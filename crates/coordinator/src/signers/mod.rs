@@ -48,6 +48,7 @@ pub const MAX_INITIAL_POOL_SIZE: usize = 512;
 const WIDE_AREA_ROUND_TRIP: Duration = Duration::from_millis(200);
 /// A few times the CPU time of a ping.
 const PING_SPACING: Duration = Duration::from_micros(80);
+const MIN_HINT_INTERVAL: Duration = Duration::from_secs(5);
 const ROUND_TRIP_SAMPLE_SIZE: usize = 128;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -310,6 +311,19 @@ impl Signers {
         match attempt.cost > LARGE_PACKAGE_COST {
             true => self.wake_groups(index),
             false => self.offer_capacity(index),
+        }
+    }
+
+    /// Another coordinator has had a timeout, so the signer ranks as silent until its next message.
+    /// That takes a round trip if the hint is false, and the interval bounds what false ones cost.
+    pub fn handle_stall_hint(&mut self, now: Duration, index: usize) {
+        if let Some(link) = &mut self[index].link
+            && !link.is_silent(now)
+            && link.next_hint_at <= now
+        {
+            link.next_hint_at = now + MIN_HINT_INTERVAL;
+            link.expect_message(now);
+            self.send_ping(now, index);
         }
     }
 

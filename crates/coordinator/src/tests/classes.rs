@@ -76,3 +76,15 @@ fn backfill_of_many_groups_leaves_commitments_to_single_requests_and_releases() 
         0
     );
 }
+
+#[test]
+fn member_that_pauses_during_a_release_gets_no_time_for_its_queue() {
+    let mut network = start_model(1);
+    network.set_round_trip(0..15, ms(1));
+    let release = network.submit_batch(0, TrafficClass::Release, 500);
+    network.run_for(ms(10));
+    network.signers[0].behavior = Behavior::Silent;
+    network.wait_until_signed();
+    let latency = network.get_max_latency(release);
+    assert!(latency < ms(200), "{latency:?}");
+}

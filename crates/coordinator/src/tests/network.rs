@@ -593,6 +593,19 @@ impl Network {
                     self.statuses.insert(key, status);
                 }
                 Output::Gateway(key, _) if key != self.get_gateway_key(self.leader_index) => {}
+                Output::Gateway(key, CoordinatorToGateway::SignerStalled(signer_key)) => {
+                    for index in
+                        (0..self.coordinators.len()).filter(|index| *index != coordinator_index)
+                    {
+                        let input =
+                            Input::Gateway(key, GatewayToCoordinator::SignerStalled(signer_key));
+                        self.schedule_delivery(
+                            self.now + ms(1),
+                            index,
+                            Delivery::ToCoordinator(input),
+                        );
+                    }
+                }
                 Output::Gateway(_, message) => self.handle_gateway_message(message),
                 Output::CloseLink(key) => self.closed_links.push(key),
                 Output::Event(event) => self.events.push((self.now, event)),

@@ -1,9 +1,13 @@
 //! Slow, silent, declining and disconnecting members.
 
-use frostproof_protocol::wire::{CoordinatorToGateway, SignerToCoordinator};
+use frostproof_dealer::{DealerOptions, Deployment};
+use frostproof_protocol::{
+    Priority,
+    wire::{CoordinatorToGateway, GatewayToCoordinator, SignerToCoordinator},
+};
 
 use super::{
-    network::{Network, create_single_set_config, ms},
+    network::{Cryptography, Network, create_single_set_config, ms},
     scripted_signer::Behavior,
 };
 use crate::{AttemptKind, ExtraSets, Input, SchedulingConfig, member_mask::has_member};
@@ -301,4 +305,38 @@ fn members_that_pose_as_distant_delay_a_request_by_one_second_at_most() {
     assert!(has_member(network.list_attempts().pop().unwrap().1, 0));
     network.run_for(ms(1100));
     assert!(network.requests[1].latency.is_some());
+}
+
+#[test]
+fn stall_costs_only_the_first_coordinator_an_attempt() {
+    let deployment = Deployment::generate(&DealerOptions::default()).unwrap();
+    let mut network = Network::with_deployment(
+        create_single_set_config(),
+        &deployment,
+        Cryptography::Modelled,
+        1,
+    );
+    network.set_round_trip(0..10, ms(10));
+    network.start();
+    network.signers[0].busy_until = network.now + ms(1000);
+    let mut sign_request = |coordinator_index| {
+        let request_index = network.create_request(0, Priority::Normal);
+        network.dispatch_request(coordinator_index, request_index);
+        network.wait_until_signed();
+        network.requests[request_index].attempt_count
+    };
+    assert_eq!([0, 1].map(&mut sign_request), [2, 1]);
+}
+
+#[test]
+fn false_stall_hints_cost_a_signer_its_rank_for_one_round_trip() {
+    let mut network = Network::new(create_single_set_config());
+    network.set_round_trip(0..10, ms(10));
+    network.start();
+    let hint = GatewayToCoordinator::SignerStalled(network.get_signer_key(0));
+    for expected_count in 0..3 {
+        network.broadcast_from_gateway(hint.clone());
+        network.sign_request();
+        assert_eq!(network.signers[0].package_count, expected_count);
+    }
 }

@@ -52,7 +52,9 @@ impl WireMessage for SignerToCoordinator {
 impl WireMessage for GatewayToCoordinator {
     fn convert_to_version_3(&self) -> Option<Vec<Self>> {
         match self {
-            Self::OmitMembers { .. } | Self::Ping { .. } => Some(Vec::new()),
+            Self::OmitMembers { .. } | Self::Ping { .. } | Self::SignerStalled(_) => {
+                Some(Vec::new())
+            }
             Self::DispatchBatch(batch) => {
                 let dispatches = batch.clone().into_dispatches().map(Box::new);
                 Some(dispatches.map(Self::Dispatch).collect())
@@ -76,6 +78,7 @@ impl WireMessage for GatewayToCoordinator {
 impl WireMessage for CoordinatorToGateway {
     fn convert_to_version_3(&self) -> Option<Vec<Self>> {
         match self {
+            Self::SignerStalled(_) => Some(Vec::new()),
             Self::SignedBatch(results) => Some(results.iter().cloned().map(Self::from).collect()),
             _ => None,
         }

@@ -75,6 +75,8 @@ pub enum GatewayToCoordinator {
     Ping {
         sent_at_us: u64,
     },
+    /// Relays another coordinator's [`CoordinatorToGateway::SignerStalled`].
+    SignerStalled(PublicKey),
 }
 
 /// Requests of one group and one class.
@@ -193,6 +195,8 @@ pub enum CoordinatorToGateway {
         /// The time from a dispatch to its result in a typical group, without queueing. Zero if unknown.
         signing_time_us: u32,
     },
+    /// An unverified hint that the signer with this operator key has just missed a timeout.
+    SignerStalled(PublicKey),
 }
 
 /// The fields of [`CoordinatorToGateway::Signed`].
