@@ -90,7 +90,13 @@ impl Gateways {
     pub fn accept_leader(&mut self, key: PublicKey, term: u64) -> bool {
         let is_accepted = self.leader.is_none_or(|leader| term >= leader.1);
         if is_accepted {
-            self.leader = Some((key, term));
+            // The leader and a follower that forwards for it announce one term, and may be heard in any order.
+            let previous = self.leader.replace((key, term));
+            (self.ignored_keys).extend(
+                previous
+                    .filter(|leader| leader.1 == term)
+                    .map(|leader| leader.0),
+            );
             self.ignored_keys.remove(&key);
         } else {
             self.ignored_keys.insert(key);

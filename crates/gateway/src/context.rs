@@ -12,10 +12,10 @@ use frostproof_protocol::{
 };
 use frostproof_store::{Command, Outcome, RefusalCode, RequestResult, StoreReader};
 
-use crate::{Document, Metrics, omissions::Omissions};
+use crate::{Document, FollowerToLeader, LeaderToFollower, Metrics, omissions::Omissions};
 
 /// Exceeds the longest supported round trip, 3 s.
-const PING_TIMEOUT: Duration = Duration::from_secs(4);
+pub(crate) const PING_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Timers use `monotonic`. Only stored timestamps and reports use `unix_ms`.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +34,10 @@ pub enum Output {
     SendToSigner(PublicKey, GatewayToSigner),
     /// May be delayed behind later outputs, but overtakes none.
     SendDocument(Vec<PublicKey>, Document),
+    /// On the link that this gateway has opened.
+    SendToFollower(PublicKey, LeaderToFollower),
+    /// On the link that the leader has opened.
+    SendToLeader(PublicKey, FollowerToLeader),
     /// The driver closes the peer's link and then reports the disconnect.
     Disconnect(PublicKey),
 }

@@ -2,12 +2,13 @@
 
 use std::io;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use frostproof_protocol::{Hash, wire::GatewayToSigner};
 use frostproof_store::{CaseKey, StoreReader};
 
 /// Names a stored case or bundle. The driver loads it when the signer's link has room, so that any
 /// number of them can wait for a slow signer, and the state machine never reads the disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Document {
     Case(CaseKey),
     Evidence {

@@ -17,22 +17,28 @@ use frostproof_transport::LinkVersion;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::{
-    Metrics, Now, Output, Reachability, StalledGroup, Verdict, Verification,
+    FollowerReport, FollowerToLeader, Metrics, Now, Output, Reachability, StalledGroup, Verdict,
+    Verification,
     announcements::Announcements,
     blame::Blame,
     context::Context,
     dispatch::{DeclineAnswer, Dispatcher},
-    handover::{Handover, Stall},
+    forwarding::{Relay, Routes},
+    handover::Handover,
     reports::Reports,
     stall_hints::StallHints,
     timekeeper::Timekeeper,
     verification::{Check, CheckResult},
 };
 
+/// How long work waits for a peer that only a follower without forwarding reaches. The longer time
+/// lets each leader refuse the requests whose deadline has passed.
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(1);
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const NONCE_SEED_TAG: &[u8] = b"frostproof/v1/nonce-seed\0";
 
 /// Starts as a follower's standby, which tracks the store, the links and the coordinators'
-/// heartbeats and has no outputs. So `start_term` takes no time however much is pending. It leads
+/// heartbeats and has no outputs but forwarded ones. So `start_term` takes no time however much is pending. It leads
 /// for one term, after which the driver replaces it.
 ///
 /// The driver passes every store event and link event in order. After any input it
@@ -40,11 +46,14 @@ const NONCE_SEED_TAG: &[u8] = b"frostproof/v1/nonce-seed\0";
 /// `get_next_timeout`. Verdicts may return late and in any order. Peers are told of a change only
 /// when its store event arrives, so no message precedes the commit that it depends on.
 pub struct Gateway {
-    term: Option<u64>,
-    is_isolated: bool,
-    handover: Handover,
-    context: Context,
-    dispatcher: Dispatcher,
+    pub(crate) term: Option<u64>,
+    /// Whether requests were pending while no coordinator had signers, at the last `update_routes`.
+    pub(crate) is_isolated: bool,
+    pub(crate) handover: Handover,
+    pub(crate) routes: Routes,
+    pub(crate) relay: Relay,
+    pub(crate) context: Context,
+    pub(crate) dispatcher: Dispatcher,
     blame: Blame,
     announcements: Announcements,
     reports: Reports,
@@ -82,6 +91,8 @@ impl Gateway {
             term: None,
             is_isolated: false,
             handover: Handover::default(),
+            routes: Routes::default(),
+            relay: Relay::default(),
             context,
             dispatcher: Dispatcher::default(),
             blame: Blame::new(),
@@ -109,6 +120,7 @@ impl Gateway {
         );
         self.context.now = now;
         self.context.outputs.clear();
+        self.relay = Relay::default();
         for key in self.context.connected_coordinators.clone() {
             self.announce_to_coordinator(key);
         }
@@ -190,9 +202,9 @@ impl Gateway {
             .record_link(now.monotonic, peer, version);
     }
 
-    pub fn handle_connect(&mut self, now: Now, peer: PublicKey) {
+    /// For the start of a peer's link or route.
+    pub(crate) fn attach_peer(&mut self, peer: PublicKey) {
         let context = &mut self.context;
-        context.now = now;
         match context
             .manifest
             .get_peer(&peer)
@@ -223,8 +235,7 @@ impl Gateway {
         }
     }
 
-    pub fn handle_disconnect(&mut self, now: Now, peer: PublicKey) {
-        self.context.now = now;
+    pub(crate) fn detach_peer(&mut self, peer: PublicKey) {
         self.context.connected_signers.remove(&peer);
         self.context.ping_times.remove(&peer);
         self.context.connected_coordinators.remove(&peer);
@@ -237,6 +248,20 @@ impl Gateway {
     }
 
     pub fn handle_coordinator_message(
+        &mut self,
+        now: Now,
+        sender: PublicKey,
+        message: CoordinatorToGateway,
+    ) {
+        (self.relay).forward_message(&sender, |id| {
+            FollowerToLeader::FromCoordinator(id, message.clone())
+        });
+        if !self.routes.contains(&sender) {
+            self.process_coordinator_message(now, sender, message);
+        }
+    }
+
+    pub(crate) fn process_coordinator_message(
         &mut self,
         now: Now,
         sender: PublicKey,
@@ -329,6 +354,20 @@ impl Gateway {
     }
 
     pub fn handle_signer_message(&mut self, now: Now, sender: PublicKey, message: SignerToGateway) {
+        (self.relay).forward_message(&sender, |id| {
+            FollowerToLeader::FromSigner(id, message.clone())
+        });
+        if !self.routes.contains(&sender) {
+            self.process_signer_message(now, sender, message);
+        }
+    }
+
+    pub(crate) fn process_signer_message(
+        &mut self,
+        now: Now,
+        sender: PublicKey,
+        message: SignerToGateway,
+    ) {
         let context = &mut self.context;
         context.now = now;
         context.ping_times.remove(&sender);
@@ -375,6 +414,9 @@ impl Gateway {
     /// a bulk transfer on a slow link delays both by any time.
     pub fn cancel_ping(&mut self, signer: &PublicKey) {
         self.context.ping_times.remove(signer);
+        (self.relay).forward_message(signer, |id| {
+            FollowerToLeader::FromSigner(id, SignerToGateway::Pong)
+        });
     }
 
     pub fn handle_timeout(&mut self, now: Now) {
@@ -401,6 +443,13 @@ impl Gateway {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
+        if let Some(output) = self
+            .routes
+            .poll_output()
+            .or_else(|| self.relay.poll_output())
+        {
+            return Some(output);
+        }
         let Some(term) = self.term else {
             self.context.outputs.clear();
             return None;
@@ -412,6 +461,7 @@ impl Gateway {
             .announcements
             .announce_before(self.context.outputs.front()?, term))
         .or_else(|| self.context.outputs.pop_front())
+        .map(|output| self.routes.route_output(output))
     }
 
     pub fn poll_verification(&mut self) -> Option<Verification> {
@@ -444,13 +494,15 @@ impl Gateway {
         self.dispatcher.list_stalled_groups()
     }
 
-    /// Returns the pings that measure the distance to each coordinator. The driver of every gateway calls
-    /// this each [`REACHABILITY_INTERVAL`](crate::REACHABILITY_INTERVAL), and sends them at once.
-    pub fn take_coordinator_pings(&mut self, now: Now) -> Vec<(PublicKey, GatewayToCoordinator)> {
+    /// Sends the pings that measure the distance to each coordinator. The driver of every gateway calls
+    /// this each [`REACHABILITY_INTERVAL`](crate::REACHABILITY_INTERVAL).
+    pub fn ping_coordinators(&mut self, now: Now) {
         let sent_at_us = now.monotonic.as_micros() as u64;
-        (self.dispatcher.take_pings(now.monotonic).into_iter())
-            .map(|key| (key, GatewayToCoordinator::Ping { sent_at_us }))
-            .collect()
+        for key in self.dispatcher.take_pings(now.monotonic) {
+            let ping = Output::SendToCoordinator(key, GatewayToCoordinator::Ping { sent_at_us });
+            let output = self.routes.route_output(ping);
+            self.routes.push_output(output);
+        }
     }
 
     /// Returns the time from a dispatch to its result without queueing, if this gateway leads, or
@@ -473,63 +525,36 @@ impl Gateway {
 
     /// A follower's driver reports this to the leader.
     pub fn update_reachability(&mut self, now: Now) -> &Reachability {
-        self.update_reachability_with_timeout(now, Duration::ZERO)
-    }
-
-    fn update_reachability_with_timeout(
-        &mut self,
-        now: Now,
-        min_timeout: Duration,
-    ) -> &Reachability {
         self.context.now = now;
-        let coordinators = self
-            .dispatcher
-            .list_reachable_coordinators(now.monotonic, min_timeout);
-        self.handover
-            .update_reachability(&self.context, coordinators)
+        let coordinators =
+            (self.dispatcher).list_reachable_coordinators(now.monotonic, Duration::ZERO);
+        (self.handover).set_own_reachability(&self.context, coordinators)
     }
 
     /// Returns the node index of a follower that should lead instead. The leader's driver calls it
-    /// every [`REACHABILITY_INTERVAL`](crate::REACHABILITY_INTERVAL), with the followers' reports.
+    /// after each `update_routes`.
     pub fn select_successor(
         &mut self,
-        now: Now,
         own_index: usize,
-        reports: Vec<(usize, Reachability)>,
+        reports: &[FollowerReport],
     ) -> Option<usize> {
-        let min_timeout = self.dispatcher.take_leader_timeout();
-        self.update_reachability_with_timeout(now, min_timeout);
-        self.is_isolated = self.dispatcher.is_isolated(now.monotonic, min_timeout);
-        let (dispatcher, manifest) = (&self.dispatcher, &self.context.manifest);
-        let isolation = self.is_isolated.then_some(Stall {
-            needs_coordinator: true,
-            group: None,
-            skipped_mask: 0,
-            age: Duration::ZERO,
-        });
-        let groups = dispatcher.list_stalled_groups().map(|stalled| Stall {
-            needs_coordinator: true,
-            group: manifest.get_group(&stalled.group).map(Arc::as_ref),
-            skipped_mask: 0,
-            // With a clock that is behind, an age of zero would end each of this gateway's terms
-            // before its coordinators could answer.
-            age: Duration::from_millis(now.unix_ms.abs_diff(stalled.since_unix_ms)),
-        });
-        let cases = self.blame.iter_overdue_cases(manifest);
-        let stalls = isolation.into_iter().chain(groups).chain(cases);
-        self.handover
-            .select_successor(&self.context, own_index, reports, stalls)
+        let (context, handover) = (&self.context, &mut self.handover);
+        let get_stall_timeout = || match self.is_isolated {
+            true => Some(ISOLATION_TIMEOUT),
+            false => (self.dispatcher.list_stalled_groups().next().is_some()
+                || self.blame.has_overdue_case(&context.manifest))
+            .then_some(STALL_TIMEOUT),
+        };
+        let unlinked = (reports.iter()).filter(|report| !self.routes.has_follower(&report.key));
+        (handover.select_later_edition(context, reports)).or_else(|| {
+            handover.select_further_peers(context, own_index, unlinked, get_stall_timeout)
+        })
     }
 
     /// Returns the gateways that should lead, since they can authorize pending requests of a
     /// replaced key and this one cannot.
     pub fn list_needed_requesters(&self) -> BTreeSet<Name> {
         self.dispatcher.list_needed_requesters(&self.context)
-    }
-
-    /// Returns whether a handover would interrupt any signing, as of the last `select_successor`.
-    pub fn is_signing(&self) -> bool {
-        !self.is_isolated && (self.dispatcher).has_recent_progress(self.context.now.monotonic)
     }
 
     /// Returns false for the signers that the cluster view lists as offline.

@@ -12,6 +12,7 @@ mod dispatch;
 mod document;
 mod driver;
 mod editions;
+mod forwarding;
 mod gateway;
 mod handover;
 mod hooks;
@@ -36,6 +37,7 @@ pub use driver::{
     write_backup, write_backup_with,
 };
 pub use editions::{Edition, check_successor};
+pub use forwarding::{FollowerReport, FollowerToLeader, LeaderToFollower, RouteId};
 pub use frostproof_node::{Hooks, NoHooks};
 pub use frostproof_store::BackupSummary;
 pub use gateway::Gateway;

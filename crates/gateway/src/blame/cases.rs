@@ -11,7 +11,7 @@ use frostproof_protocol::{
 use frostproof_store::{CaseAnswers, CaseKey, CaseRecord, Command, MemberKey};
 
 use super::{Blame, Bystanders, Judgement, Source, proposals::ProposalKind};
-use crate::{Document, context::Context, handover::Stall};
+use crate::{Document, context::Context};
 
 /// `OBJECTION_TIMEOUT` is timed in this many parts, so that a pause of the leader uses up only one.
 const OBJECTION_INTERVAL_COUNT: u32 = 8;
@@ -35,7 +35,6 @@ pub(super) struct CaseState {
     is_exclusion_submitted: bool,
     /// `None` until this leader has judged a case that it inherited.
     conviction: Option<ProvenInvalid>,
-    is_inherited: bool,
     accusations: Vec<Signed<Accusation>>,
     /// These three masks include the accused, whose answer is never awaited.
     accuser_mask: u64,
@@ -62,7 +61,6 @@ impl CaseState {
             is_decided: false,
             early_dismissal: None,
             is_exclusion_submitted: false,
-            is_inherited: conviction.is_none(),
             conviction,
             accusations: Vec::new(),
             accuser_mask: accused_mask,
@@ -303,27 +301,12 @@ impl Blame {
         }
     }
 
-    /// Returns the cases that had to be sent again, and lack accusations or this leader's f + 1 answers.
-    pub(crate) fn iter_overdue_cases<'a>(
-        &self,
-        manifest: &'a Manifest,
-    ) -> impl Iterator<Item = Stall<'a>> {
-        (self.cases.iter())
-            .filter_map(|(key, case)| {
-                let group = manifest.get_group_by_hash(&key.accused.descriptor_hash)?;
-                case.is_overdue(group).then_some((case, &**group))
-            })
-            .map(|(case, group)| Stall {
-                needs_coordinator: false,
-                group: Some(group),
-                skipped_mask: case.get_unneeded_mask(),
-                // A case has no stored time. Short terms would keep restarting every other timer.
-                age: if case.is_inherited {
-                    Duration::MAX
-                } else {
-                    Duration::ZERO
-                },
-            })
+    /// Returns whether a case had to be sent again, and lacks accusations or this leader's f + 1 answers.
+    pub(crate) fn has_overdue_case(&self, manifest: &Manifest) -> bool {
+        self.cases.iter().any(|(key, case)| {
+            (manifest.get_group_by_hash(&key.accused.descriptor_hash))
+                .is_some_and(|group| case.is_overdue(group))
+        })
     }
 
     /// Makes the cases due that lack this signer's answer. A case without a send timer is due already.

@@ -317,7 +317,7 @@ impl Confirmation {
         })
     }
 
-    /// Their links may be dead. A follower that reaches them can then take over.
+    /// Their links may be dead. A follower that reaches them can then forward.
     pub(super) fn ping_awaited_members(&self, context: &mut Context, group: &Group) {
         for key in context.list_connected_members(group, !self.awaited_mask) {
             context.ping_signer(key);

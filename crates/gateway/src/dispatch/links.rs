@@ -19,7 +19,6 @@ const REQUESTS_PER_ADOPTION_INTERVAL: usize = 256;
 impl Dispatcher {
     pub(crate) fn start_term(&mut self, context: &Context) {
         self.coordinators.term_started_at = context.now.monotonic;
-        self.coordinators.last_progress_at = context.now.monotonic;
         let [single_count, release_count, backfill_count] = self.request_counts.0;
         let interval_count =
             (single_count + release_count).div_ceil(REQUESTS_PER_ADOPTION_INTERVAL);
@@ -171,7 +170,7 @@ impl Dispatcher {
 
     /// Returns the least silence after which the leader lacks a coordinator. Call it once per comparison.
     ///
-    /// A busy leader reads later than its idle followers, and so would its successor. But one that
+    /// A busy leader reads later than its idle followers. But one that
     /// has read nothing since the last comparison has no backlog, and uses the followers' timeout.
     pub(crate) fn take_leader_timeout(&mut self) -> Duration {
         MAX_SILENCE_TIMEOUT * u32::from(std::mem::take(&mut self.coordinators.has_new_message))
@@ -197,8 +196,14 @@ impl Dispatcher {
                 .any(|state| state.has_ready_signers)
     }
 
-    pub(crate) fn has_recent_progress(&self, now: Duration) -> bool {
-        now < self.coordinators.last_progress_at + MAX_SILENCE_TIMEOUT
+    pub(crate) fn has_requests(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
+    /// Returns whether a lease has ended there without an answer, and nothing was answered since its start.
+    pub(crate) fn has_ignored_dispatch(&self, key: &PublicKey) -> bool {
+        (self.coordinators.find_connected(key))
+            .is_some_and(|index| self.coordinators[index].has_ignored_dispatch())
     }
 
     /// Returns `None` unless the coordinator is connected.

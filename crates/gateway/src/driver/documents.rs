@@ -8,6 +8,7 @@ use std::{
 use bytes::Bytes;
 use frostproof_flow::{FairQueue, ROUND_COST};
 use frostproof_protocol::{Hash, wire::encode_message};
+use frostproof_replication::Replica;
 use frostproof_store::StoreReader;
 use frostproof_transport::{Link, LinkId, SendError};
 use tokio::{runtime::Handle, sync::OnceCell};
@@ -60,6 +61,23 @@ impl DocumentSender {
         if queue.iter_items(&owner).all(|queued| *queued != document) {
             queue.push_back(owner, document, ROUND_COST);
         }
+    }
+
+    /// For a follower, whose store may not have applied the document that the leader names.
+    pub(super) fn queue_after_barrier(
+        self: &Arc<Self>,
+        replica: Replica,
+        link: Link,
+        document: Document,
+    ) {
+        let sender = self.clone();
+        self.runtime.spawn(async move {
+            match replica.read_barrier().await {
+                Ok(()) => sender.queue_document(&link, document),
+                // The signer gets it again on its next link.
+                Err(_) => link.close(),
+            }
+        });
     }
 
     async fn serve_link(self: Arc<Self>, link: Link) {

@@ -5,17 +5,17 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use frostproof_distribution::Publisher;
 use frostproof_node::{Actions, EncodedMessage, LinkTable, PeerEvent, get_unix_ms};
 use frostproof_protocol::{
-    Manifest, PublicKey, SigningKey,
+    GatewayEntry, Manifest, PublicKey, SigningKey,
     wire::{GatewayToSigner, TrafficClass, decode_message, encode_message},
 };
 use frostproof_replication::{HandoverPriority, Replica, Status};
 use frostproof_store::{
-    ClusterView, LocalRunningTime, RefusalCode, RequestResult, StoreEvent, StoreReader,
+    ClusterView, Command, LocalRunningTime, RefusalCode, RequestResult, StoreEvent, StoreReader,
 };
 use frostproof_transport::{Link, LinkEvent};
 use tokio::{
     sync::{
-        mpsc::{UnboundedReceiver, error::TryRecvError},
+        mpsc::{Receiver, UnboundedReceiver, error::TryRecvError},
         watch,
     },
     time::{Instant, Interval, MissedTickBehavior},
@@ -24,12 +24,16 @@ use tokio::{
 use super::{
     clock_queries::ClockResponder,
     documents::DocumentSender,
+    gateway_links::{GatewayLinks, select_gateway_events},
     link_events::LinkEvents,
     term::{Term, receive_verdict},
     view_publisher::ViewPublisher,
     witness_links::WitnessLinks,
 };
-use crate::{Gateway, Hooks, Metrics, Now, Output, REACHABILITY_INTERVAL, Reachability};
+use crate::{
+    FollowerReport, Gateway, Hooks, LeaderToFollower, Metrics, Now, Output, REACHABILITY_INTERVAL,
+    Reachability,
+};
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// Longer than an election. After a restore, the old cluster's leader never learns of a successor.
@@ -56,6 +60,7 @@ pub(super) struct DriverInputs<H> {
 pub(super) struct LeaderDriver<H> {
     inputs: DriverInputs<H>,
     links: LinkTable,
+    gateway_links: GatewayLinks,
     actions: Actions<Gateway>,
     gateway: Gateway,
     store_events: UnboundedReceiver<StoreEvent>,
@@ -98,6 +103,10 @@ impl<H> DriverInputs<H> {
     }
 }
 
+fn find_gateway<'a>(manifest: &'a Manifest, name: &str) -> Option<&'a GatewayEntry> {
+    (manifest.get_document().gateways.iter()).find(|entry| *entry.name == *name)
+}
+
 pub(super) fn create_ticker(period: Duration) -> Interval {
     let mut ticker = tokio::time::interval(period);
     ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -113,6 +122,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             actions: Actions::default(),
             inputs,
             links,
+            gateway_links: GatewayLinks::default(),
             gateway,
             store_events,
             term: None,
@@ -122,7 +132,12 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
         }
     }
 
-    pub(super) async fn run(mut self, mut link_events: LinkEvents, publisher: Arc<Publisher>) {
+    pub(super) async fn run(
+        mut self,
+        mut link_events: LinkEvents,
+        mut dialed_events: Receiver<LinkEvent>,
+        publisher: Arc<Publisher>,
+    ) {
         let mut status = self.inputs.replica.watch_status();
         status.mark_changed();
         let [mut ticker, mut reachability_ticker] =
@@ -152,9 +167,16 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                 () = link_events.receive_events(&mut events) => {
                     for event in &events {
                         self.clock_responder.handle_link_event(event, &self.inputs.manifest.borrow());
+                        self.handle_accepted_event(event);
                     }
                     (events.drain(..).filter_map(|event| publisher.filter_event(event)))
                         .for_each(|event| self.handle_link_event(event));
+                }
+                Some(event) = dialed_events.recv() => {
+                    self.handle_dialed_event(&event);
+                    for _ in 0..dialed_events.len() {
+                        dialed_events.try_recv().iter().for_each(|event| self.handle_dialed_event(event));
+                    }
                 }
                 Some(verdict) = receive_verdict(&mut self.term) => self.gateway.handle_verdict(self.inputs.get_now(), verdict),
                 // A standby takes them when it wakes for another reason.
@@ -191,6 +213,9 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
     fn restart_standby(&mut self) {
         self.term = None;
         (self.gateway, self.store_events) = self.inputs.create_standby(&self.links);
+        for key in self.gateway_links.dialed.iter_peers() {
+            self.gateway.handle_connect(self.inputs.get_now(), key);
+        }
     }
 
     /// A leader that only lost contact with the majority keeps its term, in case contact resumes.
@@ -202,7 +227,6 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             .as_ref()
             .is_some_and(|term| term.number != status.term)
         {
-            self.abort_transcript_transfers();
             self.restart_standby();
         }
         if let Some(number) = status.leading_term.filter(|_| self.term.is_none()) {
@@ -210,23 +234,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             self.drain_store_events();
             let now = self.inputs.get_now();
             self.gateway.start_term(now, number);
-            self.term = Some(Term::new(number, self.inputs.replica.clone(), now));
-        }
-    }
-
-    /// After a handover, the rest of a transcript would share the coordinator's uplink with the
-    /// successor's copy. Only the end of its link removes it from the send queue.
-    fn abort_transcript_transfers(&mut self) {
-        if (self.term.as_ref()).is_none_or(|term| term.requested_successor.is_none()) {
-            return;
-        }
-        let manifest = self.inputs.manifest.borrow().clone();
-        for entry in &manifest.get_document().coordinators {
-            if (self.links.get_link(&entry.key))
-                .is_some_and(|link| link.has_recent_piece(PIECE_TIMEOUT))
-            {
-                self.links.close_link(&entry.key);
-            }
+            self.term = Some(Term::new(number, self.inputs.replica.clone()));
         }
     }
 
@@ -252,9 +260,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
         let (now, replica) = (self.inputs.get_now(), &self.inputs.replica);
         let manifest = self.inputs.manifest.borrow().clone();
         replica.set_signing_delay(self.gateway.get_signing_delay());
-        for (key, ping) in self.gateway.take_coordinator_pings(now) {
-            self.links.send_message(&key, &EncodedMessage::new(ping));
-        }
+        self.gateway.ping_coordinators(now);
         if self.term.is_none() {
             self.view_publisher.receive_view(now);
             for key in self.gateway.select_ping_targets(now, |signer| {
@@ -263,6 +269,15 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                 self.links
                     .send_message(&key, &EncodedMessage::new(GatewayToSigner::Ping));
             }
+            let keys = manifest
+                .get_document()
+                .coordinators
+                .iter()
+                .map(|entry| entry.key);
+            let sending_keys = Vec::from_iter(keys.filter(|key| {
+                (self.links.get_link(key)).is_some_and(|link| link.has_recent_piece(PIECE_TIMEOUT))
+            }));
+            self.gateway.send_relay_heartbeats(&sending_keys);
             let report = self.gateway.update_reachability(now);
             return replica.publish_follower_report(encode_message(report));
         }
@@ -270,49 +285,85 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             return self.view_publisher.receive_view(now);
         };
         self.view_publisher.publish_view(now, &mut self.gateway);
-        // A follower's report is empty until it has published the first.
-        let mut reports = Vec::from_iter((replica.get_follower_reports().into_iter()).map(
-            |(index, bytes)| {
-                (
-                    index,
-                    decode_message::<Reachability>(&bytes).unwrap_or_default(),
-                )
-            },
-        ));
         let voter_names = replica.watch_status().borrow().voter_names.clone();
-        let needed_names = self.gateway.list_needed_requesters();
-        let requester_index = (reports.iter())
-            .filter(|(_, report)| report.can_dispatch(manifest.get_document().serial))
-            .map(|(index, _)| *index)
-            .filter(|index| {
-                voter_names
-                    .get(index)
-                    .is_some_and(|name| needed_names.contains(name.as_str()))
-            })
-            .min_by_key(|index| index.wrapping_sub(node_id));
-        if let Some(term) = &mut self.term {
-            (term.transfer_grace_period).filter_reports(now.monotonic, &mut reports, |key| {
-                (self.links.get_link(key)).is_some_and(|link| link.has_recent_piece(PIECE_TIMEOUT))
+        let mut reports = Vec::new();
+        let (needed_names, mut requester_indexes) =
+            (self.gateway.list_needed_requesters(), Vec::new());
+        for (node_index, bytes) in replica.get_follower_reports() {
+            let Some(entry) =
+                (voter_names.get(&node_index)).and_then(|name| find_gateway(&manifest, name))
+            else {
+                continue;
+            };
+            // A follower's report is empty until it has published the first.
+            let reachability: Reachability = decode_message(&bytes).unwrap_or_default();
+            if needed_names.contains(&entry.name)
+                && reachability.can_dispatch(manifest.get_document().serial)
+            {
+                requester_indexes.push(node_index);
+            }
+            reports.push(FollowerReport {
+                node_index,
+                key: entry.key,
+                reachability,
             });
         }
+        self.gateway.update_routes(now, &reports);
+        let requester_index = requester_indexes
+            .into_iter()
+            .min_by_key(|index| index.wrapping_sub(node_id));
         if let Some(index) = self
             .gateway
-            .select_successor(now, node_id, reports)
+            .select_successor(node_id, &reports)
             .or(requester_index)
             && let Some(term) = &mut self.term
         {
-            // The replica drops requests during its backoff, so they repeat while the cause lasts.
+            // The replica drops requests that follow a transfer too soon, so they repeat while the cause lasts.
             if term.requested_successor.replace(index) != Some(index) {
                 tracing::warn!(
                     index,
-                    "another gateway has a coordinator, member, edition or requester key that this one lacks; transferring leadership"
+                    "another gateway has an edition, a requester key or a peer that this one lacks; transferring leadership"
                 );
             }
-            let priority = match self.gateway.is_signing() {
-                true => HandoverPriority::Normal,
-                false => HandoverPriority::Urgent,
-            };
-            replica.request_leadership_transfer(index, priority);
+            replica.request_leadership_transfer(index, HandoverPriority::Urgent);
+        }
+    }
+
+    fn handle_dialed_event(&mut self, event: &LinkEvent) {
+        let (now, links) = (self.inputs.get_now(), &mut self.gateway_links.dialed);
+        for event in select_gateway_events(links, event, &self.inputs.manifest.borrow()) {
+            match event {
+                PeerEvent::Connected(key) => self.gateway.handle_connect(now, key),
+                PeerEvent::Disconnected(key) => self.gateway.handle_disconnect(now, key),
+                PeerEvent::Frame(key, frame) => match decode_message(&frame) {
+                    Ok(message) => self.gateway.handle_follower_message(now, key, message),
+                    Err(error) => tracing::debug!(%key, %error, "ignoring a gateway's frame"),
+                },
+            }
+        }
+    }
+
+    fn handle_accepted_event(&mut self, event: &LinkEvent) {
+        let (manifest, links) = (&self.inputs.manifest, &mut self.gateway_links.accepted);
+        let events = select_gateway_events(links, event, &manifest.borrow());
+        for event in events {
+            match event {
+                PeerEvent::Connected(_) => {}
+                PeerEvent::Disconnected(key) => self.gateway.handle_leader_disconnect(key),
+                // The link's other frames are about editions and clocks.
+                PeerEvent::Frame(key, frame) => {
+                    let Ok(message) = decode_message(&frame) else {
+                        continue;
+                    };
+                    let is_open = matches!(message, LeaderToFollower::Open(_));
+                    let is_leader = is_open
+                        && (self.inputs.replica.get_status().get_leader_name())
+                            .and_then(|name| Some(find_gateway(&manifest.borrow(), name)?.key))
+                            == Some(key);
+                    self.has_announced_term |= is_leader;
+                    self.gateway.handle_leader_message(key, is_leader, message);
+                }
+            }
         }
     }
 
@@ -409,12 +460,17 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
         self.actions.outputs.pop_front()
     }
 
+    fn queue_commands(&mut self, class: TrafficClass, commands: &[Command]) {
+        if let Some(term) = &mut self.term {
+            term.queue_commands(class, commands);
+        }
+    }
+
     /// Returns whether more outputs may be waiting.
     fn perform_outputs(&mut self) -> bool {
         let mut output_count = 0;
         while output_count < MAX_OUTPUTS_PER_PASS
             && let Some(output) = self.poll_output()
-            && let Some(term) = &mut self.term
         {
             output_count += 1;
             match output {
@@ -434,12 +490,28 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                     .send_message(&peer, &EncodedMessage::new(message)),
                 Output::SendDocument(peers, document) => {
                     for link in peers.iter().filter_map(|peer| self.links.get_link(peer)) {
-                        self.inputs.documents.queue_document(link, document);
+                        match self.term {
+                            Some(_) => self.inputs.documents.queue_document(link, document),
+                            None => self.inputs.documents.queue_after_barrier(
+                                self.inputs.replica.clone(),
+                                link.clone(),
+                                document,
+                            ),
+                        }
                     }
                 }
-                Output::Propose(command) => term.queue_commands(TrafficClass::Single, &[*command]),
-                Output::ProposeResults(class, commands) => term.queue_commands(class, &commands),
-                Output::Disconnect(peer) => self.links.close_link(&peer),
+                Output::SendToFollower(key, message) => {
+                    (self.gateway_links.dialed).send_message(&key, &EncodedMessage::new(message))
+                }
+                Output::SendToLeader(key, message) => {
+                    (self.gateway_links.accepted).send_message(&key, &EncodedMessage::new(message))
+                }
+                Output::Propose(command) => self.queue_commands(TrafficClass::Single, &[*command]),
+                Output::ProposeResults(class, commands) => self.queue_commands(class, &commands),
+                Output::Disconnect(peer) => {
+                    self.links.close_link(&peer);
+                    self.gateway_links.dialed.close_link(&peer);
+                }
             }
         }
         if let Some(term) = &mut self.term {

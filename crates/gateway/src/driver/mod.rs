@@ -6,6 +6,7 @@ mod documents;
 mod edition_files;
 mod edition_loader;
 mod edition_log;
+mod gateway_links;
 mod installed_editions;
 mod leadership;
 mod link_events;
@@ -178,12 +179,15 @@ async fn serve(
         publication_lock: Arc::default(),
     });
     tokio::spawn(installed_editions::commit_installed_editions(log.clone()));
+    let (dialed_sender, dialed_events) =
+        tokio::sync::mpsc::channel(peer_links::EVENT_CHANNEL_CAPACITY);
     tokio::spawn(peer_links::dial_gateways(
         subscriber,
         node_key.clone(),
         hooks.get_connector(),
         config.data_dir.clone(),
         manifest.subscribe(),
+        dialed_sender,
     ));
 
     tokio::spawn(retention::publish_setting(
@@ -276,7 +280,7 @@ async fn serve(
         hooks,
         started_at: tokio::time::Instant::now(),
     });
-    let mut driver_task = driver_runtime.spawn(driver.run(link_events, publisher));
+    let mut driver_task = driver_runtime.spawn(driver.run(link_events, dialed_events, publisher));
     let mut witness_task = tokio::spawn(witnesses.run(log));
     tracing::info!(http_listen = %config.http_listen, "gateway started");
 

@@ -9,7 +9,7 @@ use frostproof_replication::{LARGE_COMMAND_BYTES, MAX_COMMAND_BYTES, ProposalCla
 use frostproof_store::{Command, pack_commands};
 use tokio::task::JoinSet;
 
-use crate::{Gateway, Now, Verdict, Verification, handover::TransferGracePeriod};
+use crate::{Gateway, Now, Verdict, Verification};
 
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Checks of up to this cost in all run on the driver's own thread, which saves two wake-ups.
@@ -20,7 +20,6 @@ const MAX_BACKFILL_PROPOSAL_BYTES: usize = 64 << 10;
 pub(super) struct Term {
     pub(super) number: u64,
     pub(super) requested_successor: Option<usize>,
-    pub(super) transfer_grace_period: TransferGracePeriod,
     replica: Replica,
     live_commands: Vec<Bytes>,
     backfill_commands: Vec<Bytes>,
@@ -30,11 +29,10 @@ pub(super) struct Term {
 }
 
 impl Term {
-    pub(super) fn new(number: u64, replica: Replica, now: Now) -> Self {
+    pub(super) fn new(number: u64, replica: Replica) -> Self {
         Self {
             number,
             requested_successor: None,
-            transfer_grace_period: TransferGracePeriod::new(now.monotonic),
             replica,
             live_commands: Vec::new(),
             backfill_commands: Vec::new(),

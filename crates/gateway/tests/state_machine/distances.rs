@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use frostproof_gateway::Output;
 use frostproof_protocol::wire::*;
 
 use crate::{
@@ -13,10 +14,13 @@ use crate::{
 fn create_leader(signing_times_ms: [u32; 2]) -> Harness {
     let mut harness = Harness::new();
     harness.start_standby();
-    let pings = harness.gateway.take_coordinator_pings(harness.get_now());
+    harness.gateway.ping_coordinators(harness.get_now());
+    let pings = Vec::from_iter(std::iter::from_fn(|| harness.gateway.poll_output()));
     for (index, delay_ms) in [(1, 1), (0, 59)] {
         harness.advance_clock(delay_ms);
-        let (key, GatewayToCoordinator::Ping { sent_at_us }) = pings[index] else {
+        let Output::SendToCoordinator(key, GatewayToCoordinator::Ping { sent_at_us }) =
+            pings[index]
+        else {
             panic!("{pings:?} are not pings");
         };
         let pong = CoordinatorToGateway::Pong {

@@ -208,7 +208,7 @@ fn total_window_grows_with_the_rate_of_results_and_not_with_the_credit() {
 }
 
 #[test]
-fn unanswered_adopted_request_is_dispatched_again_without_a_handover() {
+fn unanswered_adopted_request_is_dispatched_again_without_a_new_route() {
     let mut harness = Harness::new();
     let request_ids = vec![harness.submit_request("group-1", "a", NO_DEADLINE)];
     let (coordinator, _) = harness.dispatches.pop_front().unwrap();

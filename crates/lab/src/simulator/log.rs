@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use frostproof_gateway::{Gateway, REACHABILITY_INTERVAL};
+use frostproof_gateway::{FollowerReport, Gateway, REACHABILITY_INTERVAL};
 use frostproof_protocol::{
     Hash, RequestId,
     wire::{GatewayToSigner, encode_message},
@@ -152,15 +152,14 @@ impl Simulation {
         };
         for index in self.list_running_majority() {
             let (_, now) = self.nodes[index].read_clocks(self.now);
-            let mut pings = Vec::new();
-            (self.nodes[index].process)
-                .update_replica(|replica| pings = replica.gateway.take_coordinator_pings(now));
-            for (key, ping) in pings {
-                self.send_frame(index, &key, encode_message(&ping));
-            }
+            (self.nodes[index].process).update_replica(|replica| {
+                replica.gateway.ping_coordinators(now);
+                replica.gateway.send_relay_heartbeats(&[]);
+            });
+            self.flush_outputs(index);
         }
         let (mut reports, mut successor) = (Vec::new(), None);
-        let mut reachable_keys = Vec::from_iter(self.nodes[leader].links.keys().copied());
+        let mut reachable_keys = Vec::from_iter(self.nodes.iter().map(|node| node.key));
         (self.nodes[leader].process).update_replica(|replica| {
             reachable_keys.retain(|key| replica.gateway.is_signer_reachable(key))
         });
@@ -170,11 +169,15 @@ impl Simulation {
             .filter(|index| *index != leader)
         {
             let (_, now) = self.nodes[index].read_clocks(self.now);
-            let mut ping_targets = Vec::new();
+            let (key, mut ping_targets) = (self.nodes[index].key, Vec::new());
             (self.nodes[index].process).update_replica(|replica| {
                 ping_targets = (replica.gateway)
                     .select_ping_targets(now, |signer| !reachable_keys.contains(&signer.key));
-                reports.push((index, replica.gateway.update_reachability(now).clone()))
+                reports.push(FollowerReport {
+                    node_index: index,
+                    key,
+                    reachability: replica.gateway.update_reachability(now).clone(),
+                })
             });
             for key in ping_targets {
                 self.send_frame(index, &key, encode_message(&GatewayToSigner::Ping));
@@ -182,8 +185,10 @@ impl Simulation {
         }
         let (_, now) = self.nodes[leader].read_clocks(self.now);
         (self.nodes[leader].process).update_replica(|replica| {
-            successor = replica.gateway.select_successor(now, leader, reports)
+            replica.gateway.update_routes(now, &reports);
+            successor = replica.gateway.select_successor(leader, &reports)
         });
+        self.flush_outputs(leader);
         if let Some(successor) = successor {
             self.record_occurrence("log: handover", leader);
             self.depose_leader();

@@ -55,12 +55,16 @@ impl Network {
 }
 
 impl Simulation {
-    /// Signers dial all other roles, and coordinators dial the gateways.
+    /// Signers dial all other roles, and coordinators dial the gateways. Two gateways share one link.
     pub fn start_dialers(&mut self, node: NodeIndex) {
         for peer in 0..self.nodes.len() {
-            if let (Role::Signer, Role::Coordinator | Role::Gateway)
-            | (Role::Coordinator, Role::Gateway) = (self.nodes[node].role, self.nodes[peer].role)
-            {
+            let is_dialer = match (self.nodes[node].role, self.nodes[peer].role) {
+                (Role::Signer, Role::Coordinator | Role::Gateway)
+                | (Role::Coordinator, Role::Gateway) => true,
+                (Role::Gateway, Role::Gateway) => node > peer,
+                _ => false,
+            };
+            if is_dialer {
                 let delay = draw_duration(&mut self.rng, 1..20);
                 self.schedule_node_event(delay, node, NodeEvent::Dial(peer));
             }

@@ -45,6 +45,12 @@ const JOB_CHUNK_COST: u64 = 1 << 17;
 
 pub(super) type NodeIndex = usize;
 
+#[derive(Debug, borsh::BorshSerialize, BorshDeserialize)]
+enum GatewayFrame {
+    ToFollower(gateway::LeaderToFollower),
+    ToLeader(gateway::FollowerToLeader),
+}
+
 pub(super) enum NodeEvent {
     Dial(NodeIndex),
     Connected(SocketIndex),
@@ -347,12 +353,12 @@ impl Simulation {
                     }
                 }
                 Process::Gateway(replica) => {
-                    let Some(number) = replica.term else {
-                        return;
-                    };
+                    let term = replica.term;
                     if let Some(output) = replica.gateway.poll_output() {
-                        self.perform_gateway_output(index, number, output);
-                    } else if let Some(verification) = replica.gateway.poll_verification() {
+                        self.perform_gateway_output(index, term, output);
+                    } else if let Some(number) = term
+                        && let Some(verification) = replica.gateway.poll_verification()
+                    {
                         let delay = draw_delay(&mut self.rng, self.plan.max_job_delay);
                         let event = NodeEvent::Verified(number, verification.run());
                         self.schedule_node_event(delay, index, event);
@@ -408,6 +414,17 @@ impl Simulation {
                     self.decode_frame(route, frame),
                 );
             }),
+            (process, Role::Gateway) => {
+                process.update_replica(|replica| match self.decode_frame(route, frame) {
+                    GatewayFrame::ToFollower(message) => {
+                        let is_leader = self.log.leader == Some(sender);
+                        (replica.gateway).handle_leader_message(peer, is_leader, message)
+                    }
+                    GatewayFrame::ToLeader(message) => {
+                        (replica.gateway).handle_follower_message(now, peer, message)
+                    }
+                })
+            }
             (process, _) => process.update_replica(|replica| {
                 (replica.gateway).handle_signer_message(now, peer, self.decode_frame(route, frame));
             }),
@@ -482,12 +499,17 @@ impl Simulation {
         }
     }
 
-    fn perform_gateway_output(&mut self, index: NodeIndex, term: u64, output: gateway::Output) {
+    fn perform_gateway_output(
+        &mut self,
+        index: NodeIndex,
+        term: Option<u64>,
+        output: gateway::Output,
+    ) {
         match output {
-            gateway::Output::Propose(command) => self.propose_command(index, Some(term), *command),
+            gateway::Output::Propose(command) => self.propose_command(index, term, *command),
             gateway::Output::ProposeResults(_, commands) => {
                 for command in commands {
-                    self.propose_command(index, Some(term), command);
+                    self.propose_command(index, term, command);
                 }
             }
             gateway::Output::SendToCoordinator(peer, message) => {
@@ -495,6 +517,23 @@ impl Simulation {
             }
             gateway::Output::SendToSigner(peer, message) => {
                 self.send_frame(index, &peer, encode_message(&message));
+            }
+            gateway::Output::SendToFollower(peer, message) => {
+                if let gateway::LeaderToFollower::Open(_) = message {
+                    self.record_occurrence("gateway: forwarding", index);
+                }
+                self.send_frame(
+                    index,
+                    &peer,
+                    encode_message(&GatewayFrame::ToFollower(message)),
+                );
+            }
+            gateway::Output::SendToLeader(peer, message) => {
+                self.send_frame(
+                    index,
+                    &peer,
+                    encode_message(&GatewayFrame::ToLeader(message)),
+                );
             }
             gateway::Output::SendDocument(peers, document) => {
                 if let Some(message) = document

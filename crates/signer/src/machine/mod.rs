@@ -166,8 +166,9 @@ pub struct Signer {
     audit_quota: AuditQuota,
     is_audit_log_available: bool,
 
-    /// The last term that each connected gateway announced.
-    gateway_terms: BTreeMap<PublicKey, u64>,
+    /// The last term that each connected gateway announced, in the order of the announcements. A follower
+    /// that forwards for the leader announces the same term, and the later one counts.
+    gateway_terms: Vec<(PublicKey, u64)>,
     /// The evidence ids of each gateway that announced itself while another had a higher term.
     deferred_listings: BTreeMap<PublicKey, Vec<Hash>>,
     evidence_sync: EvidenceSync,
@@ -216,7 +217,7 @@ impl Signer {
             audit_buffer: AuditBuffer::new(),
             audit_quota: AuditQuota::default(),
             is_audit_log_available: true,
-            gateway_terms: BTreeMap::new(),
+            gateway_terms: Vec::new(),
             deferred_listings: BTreeMap::new(),
             proof_queue: ProofQueue::default(),
             headers: HeaderHistory::restore(&options.stored_headers),
@@ -433,7 +434,7 @@ impl Signer {
     }
 
     fn get_leader(&self) -> Option<PublicKey> {
-        let (leader, _) = self.gateway_terms.iter().max_by_key(|(_, term)| **term)?;
+        let (leader, _) = self.gateway_terms.iter().max_by_key(|(_, term)| *term)?;
         Some(*leader)
     }
 

@@ -22,7 +22,8 @@ impl Signer {
     pub(super) fn handle_gateway_message(&mut self, peer: PublicKey, message: GatewayToSigner) {
         match message {
             GatewayToSigner::Leader { term, evidence_ids } => {
-                self.gateway_terms.insert(peer, term);
+                self.gateway_terms.retain(|(key, _)| *key != peer);
+                self.gateway_terms.push((peer, term));
                 self.deferred_listings.insert(peer, evidence_ids);
                 self.apply_leader_listing();
             }
@@ -49,7 +50,7 @@ impl Signer {
 
     /// A restore lowers the term, so a gateway whose announcement was outranked may be the leader.
     pub(super) fn remove_gateway(&mut self, peer: &PublicKey) {
-        self.gateway_terms.remove(peer);
+        self.gateway_terms.retain(|(key, _)| key != peer);
         self.deferred_listings.remove(peer);
         self.apply_leader_listing();
     }

@@ -44,8 +44,6 @@ pub(super) struct Coordinators {
     /// The longest `signing_delay` of the preferred coordinators.
     max_signing_delay: Duration,
     dispatch_count: u64,
-    /// The time of the last valid signature, or else of the term's start.
-    pub last_progress_at: Duration,
     pub term_started_at: Duration,
     /// Whether any coordinator was heard since the leader last compared the gateways' reachability.
     pub has_new_message: bool,
@@ -236,8 +234,7 @@ impl Coordinators {
         min_timeout: Duration,
     ) -> impl Iterator<Item = &CoordinatorState> {
         (self.iter_responsive().map(|(_, state)| state)).filter(move |state| {
-            state.liveness.is_heard(now, min_timeout)
-                && state.last_ignored_at <= state.last_answer_at
+            state.liveness.is_heard(now, min_timeout) && !state.has_ignored_dispatch()
         })
     }
 
@@ -253,7 +250,6 @@ impl Coordinators {
         if class != TrafficClass::Backfill {
             self.total_window.record_result(now, self.max_signing_delay);
         }
-        self.last_progress_at = now;
     }
 
     /// Finds the nearest coordinators, and divides the total window among them.
@@ -344,6 +340,10 @@ impl IndexMut<CoordinatorIndex> for Coordinators {
 impl CoordinatorState {
     pub(super) fn is_preferred(&self) -> bool {
         self.has_ready_signers && !self.rating.is_demoted()
+    }
+
+    pub(super) fn has_ignored_dispatch(&self) -> bool {
+        self.last_ignored_at > self.last_answer_at
     }
 
     pub(super) fn record_pong(&mut self, now: Duration, sent_at_us: u64, signing_time: Duration) {
