@@ -62,11 +62,20 @@ impl Benchmark {
             .manifest
             .get_document()
             .clone();
+        let requester: Name = "client".parse().unwrap();
+        document.requesters.push(RequesterEntry {
+            name: requester.clone(),
+            key: get_public_key(&derive_node_key(&requester)),
+            retired: false,
+            former_gateway: None,
+        });
         for group in &mut document.groups {
+            group.requesters.push(requester.clone());
             group.group_key = get_public_key(&derive_node_key(&group.id));
         }
         let manifest = Arc::new(Manifest::new(document).unwrap());
-        let statement = Statement::Raw {
+        let statement = Statement::Dsse {
+            payload_type: "text/plain".to_owned(),
             payload: vec![0; 2048].into(),
         };
         let message = frostproof_formats::build_message(&statement);
@@ -116,7 +125,7 @@ impl Benchmark {
             deadline_unix_ms: call_index + 86_400_000,
             statement_hash,
             authorization: RequesterSignature {
-                requester_key: PublicKey([0; 32]),
+                requester_key: self.manifest.get_document().requesters.last().unwrap().key,
                 signature: Signature([0; 64]),
             },
             priority,

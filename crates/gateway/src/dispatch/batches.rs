@@ -36,7 +36,7 @@ impl Dispatcher {
     /// can send that at once.
     pub(crate) fn dispatch_requests(&mut self, context: &mut Context) {
         if !std::mem::replace(&mut self.is_leading, true) {
-            self.handle_manifest(context);
+            self.apply_edition(context);
         }
         self.refusals.propose_refusals(context);
         if self.queues.take_new_credit() {

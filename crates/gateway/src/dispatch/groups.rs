@@ -18,7 +18,7 @@ use super::{
     coordinators::{CoordinatorIndex, Coordinators, Load},
     queues::ByClass,
     request::{PendingRequest, RequestKey},
-    terms::{Terms, TriedTerms},
+    terms::{Terms, TriedTerms, get_terms},
 };
 use crate::Now;
 
@@ -243,6 +243,14 @@ impl GroupState {
             true => TrafficClass::Release,
             false => TrafficClass::Single,
         }
+    }
+
+    /// Returns whether the edition lists the group, but not the request's requester or format.
+    pub(super) fn is_unlisted(&self, pending: &PendingRequest) -> bool {
+        let (requester_key, format) = get_terms(pending);
+        (self.entry.as_ref()).is_some_and(|group| {
+            !group.requester_keys.contains(&requester_key) || !group.formats.contains(&format)
+        })
     }
 
     /// Returns whether the group has had a signature, and no failure since.

@@ -102,6 +102,8 @@ pub(crate) struct Dispatcher {
     refusals: Refusals,
     /// Requests of a replaced key for which the group or its members do not accept this gateway's.
     unauthorized_ids: BTreeSet<RequestId>,
+    /// False if every request's group lists its requester and format.
+    may_have_unlisted_requests: bool,
     checks: SignatureChecks,
 }
 
@@ -140,9 +142,13 @@ impl Dispatcher {
         );
         self.set_stage(context, id, Stage::Queued { is_probe: false });
         self.probe_on_arrival(context, id);
+        let is_unlisted = self.groups[group_index].is_unlisted(&self.requests[&id]);
         self.refuse_if_unsignable(context, id);
-        self.check_authorization(context, id);
-        self.refuse_if_withdrawn(context, id);
+        if is_unlisted {
+            self.may_have_unlisted_requests = true;
+            self.check_authorization(context, id);
+            self.refuse_if_withdrawn(context, id);
+        }
     }
 
     /// Called when an outcome of the request is committed, whoever proposed it.

@@ -53,11 +53,24 @@ impl Dispatcher {
                 self.add_request(context, sequence, request);
             }
         }
-        self.check_authorizations(context);
+        self.may_have_unlisted_requests = (self.requests.values()).any(|pending| {
+            pending.is_reauthorized || self.groups[pending.group_index].is_unlisted(pending)
+        });
+        self.apply_edition(context);
+    }
+
+    /// Called when the term starts too, so it visits no request unless the edition concerns one.
+    pub(super) fn apply_edition(&mut self, context: &mut Context) {
+        let has_unlisted_requests = self.may_have_unlisted_requests;
+        if has_unlisted_requests {
+            self.check_authorizations(context);
+        }
         for index in self.groups.list_indexes() {
             self.refuse_if_group_unsignable(context, index);
         }
-        self.refuse_withdrawn_requests(context);
+        if has_unlisted_requests {
+            self.refuse_withdrawn_requests(context);
+        }
     }
 
     pub(crate) fn handle_exclusion(&mut self, context: &mut Context, group: &Name) {
