@@ -99,6 +99,8 @@ pub(crate) enum Table {
     SegmentRecord = 43,
     /// A bucket of sequences to the segments that hold them.
     SegmentsBySequence = 44,
+    /// Segment number to the sequences whose three values it deletes. Only in a write buffer.
+    ReleasedSequences = 45,
 }
 
 /// Whether `key` is written at most once before it is deleted, and never afterwards.

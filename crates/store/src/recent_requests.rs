@@ -4,6 +4,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    ops::Range,
     sync::{Arc, MutexGuard},
 };
 
@@ -26,13 +27,14 @@ pub(crate) struct RecentRequest {
     pub(crate) outcome: Option<Arc<Outcome>>,
 }
 
-/// `apply` adds to it at once, and removes from it only after its batch is in the tables.
+/// `apply` adds to it at once, and removes from it only some time after its batch is in the tables.
 #[derive(Default)]
 pub(crate) struct RecentRequests {
     pub(crate) by_sequence: BTreeMap<u64, RecentRequest>,
     by_id: HashMap<RequestId, u64>,
-    /// Readers ignore the later ones, which are of the running batch and not yet in the working set.
-    pub(crate) visible_count: u64,
+    /// Readers ignore the earlier ones, which are deleted, and the later ones, which are of the running
+    /// batch and not yet in the working set.
+    pub(crate) visible_sequences: Range<u64>,
     /// Set while it is empty because values were damaged at the start. Those that are not repaired yet.
     pub(crate) damaged_keys: Option<BTreeSet<Bytes>>,
     /// Both as of the last batch.
@@ -59,11 +61,6 @@ impl RecentRequest {
             origin: self.origin.as_deref().cloned(),
             outcome: self.outcome.as_deref().cloned(),
         }
-    }
-
-    /// Returns the request if it has no origin, so that no command has bound its group.
-    pub(crate) fn get_unbound_request(&self) -> Option<Arc<Request>> {
-        self.origin.is_none().then(|| self.request.clone())
     }
 
     /// Part of the meaning of the commands, since it decides where a segment ends.
@@ -102,7 +99,7 @@ impl RecentRequests {
         (self
             .by_sequence
             .get(&sequence)
-            .filter(|_| sequence < self.visible_count))
+            .filter(|_| self.visible_sequences.contains(&sequence)))
         .cloned()
     }
 }
@@ -131,9 +128,10 @@ impl StoreReader {
         let mut sequences = Vec::new();
         loop {
             let (recent, chunk_end) = (self.lock_recent(), end);
+            let visible = &recent.visible_sequences;
             let chunk = recent
                 .by_sequence
-                .range(..end.min(recent.visible_count))
+                .range(visible.start..end.clamp(visible.start, visible.end))
                 .rev();
             for (sequence, request) in chunk.take(SCAN_CHUNK_SIZE) {
                 end = *sequence;

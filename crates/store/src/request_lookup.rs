@@ -145,6 +145,9 @@ impl StoreReader {
         if let Some(recent) = recent {
             return Ok(Some(FoundRequest::Loaded(recent.to_status(sequence))));
         }
+        if self.is_deleted(sequence) {
+            return self.find_tombstone(sequence);
+        }
         // The outcome is read first: a deletion between the two reads then yields no pending request.
         let outcome = (self.backend).read(&Table::Outcome.build_sequence_key(sequence))?;
         if let Some(StoredHeader { header, origin }) =
@@ -160,6 +163,15 @@ impl StoreReader {
         if let Some((segments, location)) = self.find_in_segment(sequence)? {
             return Ok(Some(FoundRequest::InSegment(segments, location)));
         }
+        self.find_tombstone(sequence)
+    }
+
+    /// The tables may still hold its values.
+    fn is_deleted(&self, sequence: u64) -> bool {
+        sequence < self.lock_recent().visible_sequences.start
+    }
+
+    fn find_tombstone(&self, sequence: u64) -> io::Result<Option<FoundRequest<'_>>> {
         let tombstone: Option<Tombstone> =
             (self.backend).read(&Table::Tombstone.build_sequence_key(sequence))?;
         Ok(tombstone.map(|tombstone| FoundRequest::Loaded(tombstone.into_status(sequence))))
@@ -191,13 +203,13 @@ impl StoreReader {
         let recent = self.lock_recent().get_visible_request(sequence);
         match recent {
             Some(recent) => Ok(Some(recent.request.statement.clone())),
+            None if self.is_deleted(sequence) => Ok(None),
             None => (self.backend).read(&Table::Statement.build_sequence_key(sequence)),
         }
     }
 
     fn find_in_segment(&self, sequence: u64) -> io::Result<Option<(&SegmentStore, RowLocation)>> {
-        let Some(segments) =
-            (self.backend.get_segments()).filter(|_| sequence >= self.get_totals().pruned_count)
+        let Some(segments) = (self.backend.get_segments()).filter(|_| !self.is_deleted(sequence))
         else {
             return Ok(None);
         };

@@ -103,10 +103,9 @@ impl Applier<'_> {
         let mut recent = self.reader.lock_recent();
         let request = (recent.by_sequence.get_mut(&sequence)).expect("the request is pending");
         request.outcome = Some(outcome.clone());
-        let (size_bytes, unbound_request) =
-            (request.get_size_bytes(), request.get_unbound_request());
+        let finished = request.clone();
         drop(recent);
-        self.add_to_open_segment(sequence, size_bytes, unbound_request)
+        self.add_to_open_segment(sequence, finished)
     }
 
     pub(crate) fn find_pending_sequence(&self, id: &RequestId) -> io::Result<Option<u64>> {

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 
 use crate::{
-    Request, RequestResult, StoreReader, Totals,
+    RequestResult, StoreReader, Totals,
     apply::Applier,
     backend::{Backend, Order, create_corruption_error},
     group_binding::save_authorization_binding,
@@ -39,16 +39,19 @@ const MAX_CLOSED_COUNT: usize = 2;
 const MAX_MOVE_COUNT: usize = 256;
 const MAX_MOVE_BYTES: usize = 1 << 20;
 
+/// Each batch frees this many released requests more than it has commands.
+const MIN_FREED_COUNT: usize = 128;
+
 /// The writer's copy of the state of the segments.
 #[derive(Default)]
 pub(crate) struct SegmentWriter {
     pub(crate) state: Option<SegmentState>,
-    open_sequences: Vec<u64>,
+    open_requests: Vec<(u64, RecentRequest)>,
     open_bytes: usize,
     /// Oldest first.
     closed: VecDeque<WritingSegment>,
-    /// They leave the memory after the running batch.
-    released_sequences: Vec<u64>,
+    /// Recorded or deleted, and still in memory. Oldest first.
+    released_sequences: VecDeque<u64>,
     /// Whether the running batch has added or deleted a record.
     is_changed: bool,
     /// Of the running batch.
@@ -88,13 +91,15 @@ impl SegmentWriter {
         for sequence in sequences {
             let request = RecentRequest::load(&reader, sequence)?;
             if request.outcome.is_some() && !closed_sequences.contains(&sequence) {
-                writer.open_sequences.push(sequence);
+                writer.open_requests.push((sequence, request.clone()));
                 writer.open_bytes += request.get_size_bytes();
             }
             recent.insert_request(sequence, request);
         }
         for (number, closed) in state.closed_numbers.clone().zip(closed_segments) {
-            let requests = copy_requests(&recent, &closed.sequences);
+            let requests = (closed.sequences.iter())
+                .map(|sequence| (*sequence, recent.by_sequence[sequence].clone()))
+                .collect();
             (writer.closed).push_back(WritingSegment::start(
                 backend.get_segments(),
                 number,
@@ -141,25 +146,23 @@ impl SegmentWriter {
     /// Shows readers a batch that is in the tables.
     pub(crate) fn publish_state(&self, reader: &StoreReader, totals: &Totals) {
         let mut recent = reader.lock_recent();
-        recent.visible_count = totals.accepted_count;
+        recent.visible_sequences = totals.pruned_count..totals.accepted_count;
         (recent.incarnation, recent.segment_state) = (self.incarnation, self.state.clone());
     }
 
-    /// Removes from the memory what a published batch has recorded or deleted.
-    pub(crate) fn release_requests(&mut self, reader: &StoreReader) {
+    /// Call it after each published batch. Freeing a whole segment's requests would take milliseconds.
+    pub(crate) fn free_requests(&mut self, reader: &StoreReader, command_count: usize) {
+        let count = (self.released_sequences.len()).min(command_count + MIN_FREED_COUNT);
         let mut recent = reader.lock_recent();
-        let released = (self.released_sequences.drain(..))
+        let freed = (self.released_sequences.drain(..count))
             .map(|sequence| recent.remove_request(sequence))
             .collect_vec();
-        drop(recent);
-        if mem::take(&mut self.is_changed) {
-            reader
-                .backend
-                .get_segments()
-                .inspect(|segments| segments.mark_changed());
-            // Freeing a segment's requests takes milliseconds. If no thread starts, this one frees them.
-            let builder = thread::Builder::new().name("store-segment".to_owned());
-            drop(builder.spawn(move || drop(released)));
+        // The payloads are freed outside the lock.
+        drop((recent, freed));
+        if mem::take(&mut self.is_changed)
+            && let Some(segments) = reader.backend.get_segments()
+        {
+            segments.mark_changed();
         }
     }
 }
@@ -216,20 +219,19 @@ impl Applier<'_> {
     pub(crate) fn add_to_open_segment(
         &mut self,
         sequence: u64,
-        size_bytes: usize,
-        unbound_request: Option<Arc<Request>>,
+        recent: RecentRequest,
     ) -> io::Result<()> {
-        if let Some(request) = unbound_request {
-            save_authorization_binding(&mut self.transaction, &request.header);
+        if recent.origin.is_none() {
+            save_authorization_binding(&mut self.transaction, &recent.request.header);
         }
-        let writer = &self.segment_writer;
-        let is_full = writer.open_sequences.len() == MAX_SEGMENT_REQUEST_COUNT
+        let (writer, size_bytes) = (&self.segment_writer, recent.get_size_bytes());
+        let is_full = writer.open_requests.len() == MAX_SEGMENT_REQUEST_COUNT
             || writer.open_bytes + size_bytes > MAX_SEGMENT_BYTES;
         // A store in memory has no files, so its open segment never ends.
         if is_full && writer.open_bytes > 0 && self.reader.backend.get_segments().is_some() {
             self.close_open_segment(sequence)?;
         }
-        self.segment_writer.open_sequences.push(sequence);
+        self.segment_writer.open_requests.push((sequence, recent));
         self.segment_writer.open_bytes += size_bytes;
         Ok(())
     }
@@ -258,11 +260,7 @@ impl Applier<'_> {
                 .chain([Table::RequestId.build_key(&header.id)])
                 .for_each(|key| self.transaction.delete(key));
             moved_bytes += recent.get_size_bytes();
-            self.add_to_open_segment(
-                sequence,
-                recent.get_size_bytes(),
-                recent.get_unbound_request(),
-            )?;
+            self.add_to_open_segment(sequence, recent.clone())?;
             self.reader.lock_recent().insert_request(sequence, recent);
             self.update_segment_state(|state| state.indexed_sequences.start += 1);
         }
@@ -287,18 +285,19 @@ impl Applier<'_> {
             self.record_oldest_closed_segment()?;
         }
         let (mut tombstones, mut deleted_count) = (Vec::new(), 0);
-        let open_sequences = &mut self.segment_writer.open_sequences;
-        for sequence in open_sequences
-            .extract_if(.., |sequence| *sequence < sequences.end)
-            .collect_vec()
+        let writer = &mut *self.segment_writer;
+        for (sequence, recent) in
+            (writer.open_requests).extract_if(.., |(sequence, _)| *sequence < sequences.end)
         {
-            let recent = self.reader.lock_recent().by_sequence[&sequence].clone();
             let outcome = recent.outcome.as_deref().expect("the request is finished");
             let tombstone =
                 Tombstone::from_refusal(&recent.request.header, recent.origin.as_deref(), outcome);
             tombstones.extend(tombstone.map(|tombstone| (sequence, tombstone)));
-            self.segment_writer.open_bytes -= recent.get_size_bytes();
-            self.release_request(sequence);
+            writer.open_bytes -= recent.get_size_bytes();
+            writer.released_sequences.push_back(sequence);
+            for table in [Table::Header, Table::Statement, Table::Outcome] {
+                self.transaction.delete(table.build_sequence_key(sequence));
+            }
             deleted_count += 1;
         }
         for mut record in self.transaction.list_segments_with(&sequences)? {
@@ -353,14 +352,14 @@ impl Applier<'_> {
             state.first_finished_sequence = first_finished_sequence;
         });
         let writer = &mut *self.segment_writer;
-        let mut closed = ClosedSegment {
+        let mut requests = mem::take(&mut writer.open_requests);
+        requests.sort_by_key(|(sequence, _)| *sequence);
+        let closed = ClosedSegment {
             incarnation: writer.incarnation,
-            sequences: mem::take(&mut writer.open_sequences),
+            sequences: requests.iter().map(|(sequence, _)| *sequence).collect(),
         };
-        closed.sequences.sort_unstable();
         writer.open_bytes = 0;
         (self.transaction).put(Table::ClosedSegment.build_sequence_key(number), &closed);
-        let requests = copy_requests(&self.reader.lock_recent(), &closed.sequences);
         let segments = self.reader.backend.get_segments();
         (writer.closed).push_back(WritingSegment::start(segments, number, closed, requests)?);
         Ok(())
@@ -380,22 +379,12 @@ impl Applier<'_> {
             .add_segment_record(&record, &closed.sequences)?;
         (self.transaction).delete(Table::ClosedSegment.build_sequence_key(record.number));
         self.update_segment_state(|state| state.closed_numbers.start += 1);
-        self.transaction.reserve(closed.sequences.len(), 0);
-        (closed.sequences.iter()).for_each(|sequence| self.release_request(*sequence));
+        (self.transaction).put(
+            Table::ReleasedSequences.build_sequence_key(record.number),
+            &closed.sequences,
+        );
+        (self.segment_writer.released_sequences).extend(&closed.sequences);
         self.segment_writer.is_changed = true;
         Ok(())
     }
-
-    fn release_request(&mut self, sequence: u64) {
-        for table in [Table::Header, Table::Statement, Table::Outcome] {
-            self.transaction.delete(table.build_sequence_key(sequence));
-        }
-        self.segment_writer.released_sequences.push(sequence);
-    }
-}
-
-fn copy_requests(recent: &RecentRequests, sequences: &[u64]) -> Vec<(u64, RecentRequest)> {
-    (sequences.iter())
-        .map(|sequence| (*sequence, recent.by_sequence[sequence].clone()))
-        .collect()
 }

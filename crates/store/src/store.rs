@@ -121,7 +121,7 @@ impl<B: Backend> Store<B> {
         };
         let has_enrollment =
             (commands.iter()).any(|command| matches!(command, Command::SaveEnrollment(_)));
-        let responses = commands
+        let responses: Vec<_> = commands
             .into_iter()
             .map(|command| applier.apply(command))
             .collect::<io::Result<_>>()?;
@@ -175,7 +175,8 @@ impl<B: Backend> Store<B> {
                 waiter.complete(outcome.clone());
             }
         }
-        self.segment_writer.release_requests(&self.reader);
+        self.segment_writer
+            .free_requests(&self.reader, responses.len());
         Ok(responses)
     }
 
@@ -252,8 +253,8 @@ impl<B: Backend> Store<B> {
             .as_ref()
             .and_then(AppliedPosition::get_incarnation);
         segment_writer.incarnation = incarnation.unwrap_or_default();
-        (recent.visible_count, recent.incarnation) =
-            (totals.accepted_count, segment_writer.incarnation);
+        recent.visible_sequences = totals.pruned_count..totals.accepted_count;
+        recent.incarnation = segment_writer.incarnation;
         *self.reader.lock_recent() = recent;
         *self.reader.lock() = working_set;
         self.segment_writer = segment_writer;

@@ -180,11 +180,12 @@ impl DiskView {
     }
 
     pub(crate) fn into_entries(self, order: Order) -> Entries {
+        let range = self.range.clone();
         let entries = self.engine_view.scan(self.range, order).map(move |entry| {
             // A snapshot may replace the generation during the scan. This keeps its files.
             let _generation = &self.generation;
             self.damage.check_read(entry)
         });
-        overlay_changes(self.buffered_changes, entries, order)
+        overlay_changes(self.buffered_changes, &range, entries, order)
     }
 }

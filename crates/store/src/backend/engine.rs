@@ -22,7 +22,9 @@ use fjall::{
 use itertools::{Either, Itertools};
 
 use super::{
-    Entries, Order, ScrubStep, WriteBatch, create_corruption_error,
+    Entries, Order, ScrubStep, WriteBatch,
+    changes::sort_changes,
+    create_corruption_error,
     id_filter::{IdFilter, is_id_key},
     index_files::{self, KEYSPACES_DIRECTORY_NAME},
     locator_page::{LocatorPage, PAGED_TABLES, get_page_key, is_paged},
@@ -167,10 +169,14 @@ impl Engine {
             Some(value) => batch.insert(&self.keyspace, key, value),
             None => batch.remove(&self.keyspace, key),
         };
-        let writes = changes.iter().sorted_unstable_by_key(|(key, _)| *key);
-        for (page_key, writes) in &writes.chunk_by(|(key, _)| find_page_key(key)) {
+        let writes = sort_changes(
+            changes
+                .iter()
+                .map(|(key, value)| (key.clone(), value.as_deref())),
+        );
+        for (page_key, writes) in &writes.iter().chunk_by(|(key, _)| find_page_key(key)) {
             let Some(page_key) = page_key else {
-                writes.for_each(|(key, value)| write_entry(key, value.as_deref()));
+                writes.for_each(|(key, value)| write_entry(key, *value));
                 continue;
             };
             let mut page = self.read_page(&page_key)?;
@@ -178,7 +184,7 @@ impl Engine {
                 if let Some(previous) = page.get_locator(key) {
                     writer.values.release_record(previous)?;
                 }
-                let locator = (value.as_ref()).map(|value| writer.values.append_value(key, value));
+                let locator = value.map(|value| writer.values.append_value(key, value));
                 page.set_locator(key, locator.transpose()?);
             }
             write_entry(&page_key, (!page.is_empty()).then(|| page.as_bytes()));

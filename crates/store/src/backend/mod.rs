@@ -1,5 +1,6 @@
 //! The ordered key-value interface under the store: on disk for gateways, in memory for simulation.
 
+mod changes;
 #[cfg(test)]
 mod crash_tests;
 mod disk;

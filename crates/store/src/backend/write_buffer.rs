@@ -6,7 +6,7 @@
 
 use std::{
     cmp::Ordering,
-    collections::{BTreeMap, hash_map::Entry},
+    collections::hash_map::Entry,
     io, mem,
     ops::Range,
     sync::{Arc, Condvar, Mutex, MutexGuard},
@@ -18,7 +18,10 @@ use bytes::Bytes;
 use foldhash::HashMapExt;
 use itertools::{EitherOrBoth, Itertools};
 
-use super::{Entries, Order, WriteBatch};
+use super::{
+    Entries, Order, WriteBatch,
+    changes::{is_release, sort_changes},
+};
 use crate::keys::{Key, is_single_use};
 
 const FLUSH_DELAY: Duration = Duration::from_millis(200);
@@ -87,7 +90,7 @@ impl WriteBuffer {
     pub(super) fn copy_changes(&self, range: &Range<Key>) -> Changes {
         let state = self.shared.lock_state();
         (state.flushing.iter().chain(&state.active))
-            .filter(|(key, _)| range.contains(key))
+            .filter(|(key, _)| range.contains(key) || is_release(key))
             .map(|(key, value)| (key.clone(), value.clone()))
             .collect()
     }
@@ -114,14 +117,15 @@ impl WriteBuffer {
     }
 }
 
-/// Applies `changes` to `entries`, which are sorted in `order`.
+/// Applies the `changes` in `range` to `entries`, which are sorted in `order`.
 pub(super) fn overlay_changes(
     changes: Changes,
+    range: &Range<Key>,
     entries: impl Iterator<Item = io::Result<(Key, Bytes)>> + 'static,
     order: Order,
 ) -> Entries {
-    let mut sorted_changes = BTreeMap::new();
-    sorted_changes.extend(changes);
+    let mut sorted_changes = sort_changes(changes.into_iter());
+    sorted_changes.retain(|(key, _)| range.contains(key));
     let merged = (order.arrange(sorted_changes.into_iter())).merge_join_by(
         entries,
         move |(changed_key, _), entry| match (entry, order) {
