@@ -75,6 +75,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         index,
         metadata: Vec::new(),
     });
+    let raise = Command::RaiseCommandVersion(frostproof_store::COMMAND_VERSION);
+    store.apply_commands(vec![raise], positions.next().expect("it does not end"))?;
     let batches = (0..request_count.div_ceil(batch_size))
         .map(|index| index * batch_size..request_count.min((index + 1) * batch_size));
     for (sequences, position) in batches.clone().zip(&mut positions) {
