@@ -3,6 +3,7 @@
 //! Proposals and look-ups are tasks of their own, so they end even if their clients disconnect.
 
 use std::{
+    pin::pin,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
@@ -13,7 +14,7 @@ use frostproof_replication::ProposalClass;
 use frostproof_store::pack_commands;
 use tokio::{
     sync::oneshot,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -35,6 +36,8 @@ use crate::{
     request_body::NewRequest,
 };
 
+/// The next look-up waits this long for an earlier one's barrier, which on a long link takes round trips.
+const LOOK_UP_INTERVAL: Duration = Duration::from_millis(10);
 /// A look-up outlives its calls, so a slow object store must not make them queue without bound.
 const MAX_ARCHIVE_WAIT: Duration = Duration::from_secs(10);
 
@@ -283,8 +286,15 @@ impl AcceptanceDriver {
         });
     }
 
-    async fn run_look_up(self: Arc<Self>, look_up: LookUp) {
-        let barrier = self.state.barrier.synchronize(Instant::now()).await;
+    async fn run_look_up(self: Arc<Self>, mut look_up: LookUp) {
+        let mut barrier = pin!(self.state.barrier.synchronize(Instant::now()));
+        let barrier = match timeout(LOOK_UP_INTERVAL, &mut barrier).await {
+            Ok(result) => result,
+            Err(_) => {
+                self.update_acceptor(|acceptor| acceptor.handle_look_up(look_up.detach()));
+                barrier.await
+            }
+        };
         let driver = self.clone();
         let job = move || {
             let reader = barrier.map(|()| driver.state.reader.clone());

@@ -34,13 +34,14 @@ struct RejectedRequest {
 
 #[derive(Default)]
 pub struct LookUp {
-    priority: Priority,
+    /// Set while the next look-up of that priority waits for this one.
+    priority: Option<Priority>,
     waiting_requests: Vec<WaitingRequest>,
     rejected_requests: Vec<RejectedRequest>,
 }
 
 pub struct LookUpResult {
-    /// Of the look-up that has ended. `None` for an [`ArchiveLookUp`].
+    /// Of the look-up that has ended. `None` for an [`ArchiveLookUp`], and after [`LookUp::detach`].
     pub(super) priority: Option<Priority>,
     pub(super) answers: Vec<(AnswerSlot, Answer)>,
     archived_requests: Vec<WaitingRequest>,
@@ -91,7 +92,7 @@ impl LookUpQueue {
             })?;
         self.is_running[priority as usize] = true;
         Some(LookUp {
-            priority,
+            priority: Some(priority),
             ..mem::take(&mut self.next[priority as usize])
         })
     }
@@ -103,6 +104,15 @@ impl LookUpQueue {
 }
 
 impl LookUp {
+    /// Returns a result without answers, which lets the next look-up start beside this one.
+    pub fn detach(&mut self) -> LookUpResult {
+        LookUpResult {
+            priority: self.priority.take(),
+            answers: Vec::new(),
+            archived_requests: Vec::new(),
+        }
+    }
+
     /// `reader` must have passed a read barrier that began after this look-up was emitted.
     pub fn run(self, reader: Result<StoreReader, Problem>, manifest: &Manifest) -> LookUpResult {
         let get_reader = || reader.as_ref().map_err(Problem::clone);
@@ -118,7 +128,7 @@ impl LookUp {
             }
         }
         LookUpResult {
-            priority: Some(self.priority),
+            priority: self.priority,
             answers,
             archived_requests,
         }

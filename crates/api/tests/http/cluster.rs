@@ -65,6 +65,7 @@ pub struct ModelReplica {
     pub is_blocking: AtomicBool,
     /// Read barriers wait for this lock.
     pub barrier_lock: tokio::sync::Mutex<()>,
+    pub started_barrier_count: tokio::sync::watch::Sender<usize>,
     /// Commits each proposal twice and returns the second response, as after a retry.
     pub is_duplicating: AtomicBool,
     /// Is committed between the two copies of the next command.
@@ -157,6 +158,7 @@ impl CommandLog for ModelReplica {
     fn read_barrier(&self) -> BoxFuture<'_, Result<(), LogError>> {
         Box::pin(async {
             self.reach_leader().await?;
+            self.started_barrier_count.send_modify(|count| *count += 1);
             drop(self.barrier_lock.lock().await);
             let result = self.log.lock().unwrap().apply_log(self.gateway_index);
             result
@@ -427,6 +429,7 @@ impl Cluster {
             is_partitioned: false.into(),
             is_blocking: false.into(),
             barrier_lock: Default::default(),
+            started_barrier_count: Default::default(),
             is_duplicating: false.into(),
             intervening_command: Mutex::default(),
             overtaking_command: Mutex::default(),

@@ -116,6 +116,34 @@ async fn new_submission_waits_for_no_barrier() {
 }
 
 #[tokio::test]
+async fn repeated_submission_waits_for_no_earlier_barrier() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    let body = create_dsse_body("release");
+    let submit = || leader.client.submit_request("group-0", "key", &body, 0);
+    submit().await.expect_status(202);
+    let barrier_guard = leader.replica.barrier_lock.lock().await;
+    let mut counts = leader.replica.started_barrier_count.subscribe();
+    let initial_count = *counts.borrow();
+    let mut wait_for_barriers = async |count| {
+        drop(
+            counts
+                .wait_for(|total| *total >= initial_count + count)
+                .await,
+        );
+    };
+    let repeat_beside_the_first = async {
+        wait_for_barriers(1).await;
+        let release_barriers = async {
+            wait_for_barriers(2).await;
+            drop(barrier_guard);
+        };
+        tokio::join!(submit(), release_barriers).0
+    };
+    let (first, second) = tokio::join!(submit(), repeat_beside_the_first);
+    assert_eq!([first.status, second.status], [202; 2]);
+}
+
+#[tokio::test]
 async fn gateway_that_applies_nothing_stops_accepting_requests() {
     let (_cluster, _leader, follower) = Cluster::start(Default::default()).await;
     let _barrier_guard = follower.replica.barrier_lock.lock().await;
