@@ -314,6 +314,26 @@ def test_calls_go_to_the_gateway_with_the_shortest_path_to_the_leader(start_serv
     assert len(servers[1].calls) > len(servers[0].calls)
 
 
+def test_waiting_call_leaves_a_gateway_that_is_far_from_the_leader(start_server):
+    class HeldResponses(list):
+        def pop(self, index):
+            near_server.readiness_status = 200
+            is_finished.wait()
+            return 503, {}, create_problem(503)
+
+    is_finished = threading.Event()
+    far_server, near_server = (
+        start_server(create_signed_response(), server_class=ThreadingHTTPServer) for _ in range(2)
+    )
+    far_server.responses, far_server.readiness_status = HeldResponses(), 200
+    far_server.leader_round_trip_ms = 60_000
+    try:
+        sign_request(far_server, near_server)
+    finally:
+        is_finished.set()
+    assert len(far_server.calls) == len(near_server.calls) == 1
+
+
 def test_authorization_required_is_not_final_before_every_gateway_has_returned_it(start_server):
     problem = create_problem(403) | {"code": "authorization_required"}
     unlisted_server = start_server(*[(200, {}, {"results": [problem]})] * 10)

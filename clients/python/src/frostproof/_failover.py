@@ -188,6 +188,13 @@ class Execution(Generic[ResultT]):
         index, uploaded_at = next(reversed(self._uploaded_at.items()))
         interval = self._get_probe_interval(now)
         self._health.probe_gateways([index], interval / 2)
+        if self._profile.body_bytes <= _MAX_QUICKLY_HEDGED_BYTES and not self._is_retry:
+            shortcut = self._health.request_shortcut(
+                index, self._list_candidates(now), max(interval, _RANK_REFRESH_INTERVAL_SECONDS)
+            )
+            if shortcut is not None:
+                self._start_attempt(shortcut, now)
+                return now + interval
         silent_at = max(self._health.get_silence_deadline(index), uploaded_at)
         max_silence_seconds = (
             _MAX_SILENT_RESPONSE_TIMEOUT_COUNT * self._slots[index].response_timeout_seconds

@@ -15,6 +15,8 @@ from ._threads import detach_thread, start_thread
 _SILENCE_TIMEOUT_SECONDS = 0.06
 # Round trips that differ by less count as equal.
 _ROUND_TRIP_TOLERANCE_SECONDS = 0.015
+# A waiting call is repeated at a gateway whose path to the leader is shorter by more than this.
+_MIN_DETOUR_SECONDS = 0.1
 # A gateway that was briefly silent is likely to be again, as under packet loss.
 _PENALTY_SECONDS = 5
 _CALLS_PER_HEDGE = 20
@@ -40,6 +42,8 @@ class _Gateway:
     is_unready: bool = False
     last_probe: ProbeOutcome = ProbeOutcome(is_ready=False)
     reported_unready_at: float = -math.inf
+    far_since: float = math.inf
+    """Since when its round trip to the leader has exceeded `_MIN_DETOUR_SECONDS`."""
     penalized_until: float = -math.inf
     failed_at: float = -math.inf
     """The last failure of a call. A gateway can be ready and fail every call."""
@@ -127,7 +131,13 @@ class Health:
             if self._is_down(index):
                 # The one whose last failure is oldest comes first.
                 rejection_count = rejection_counts.get(index, 0)
-                return (True, self._is_unreachable(index), rejection_count, gateway.penalized_until)
+                return (
+                    True,
+                    self._is_unreachable(index),
+                    rejection_count,
+                    gateway.penalized_until,
+                    gateway.get_round_trip() > nearest_round_trip + _ROUND_TRIP_TOLERANCE_SECONDS,
+                )
             return (
                 False,
                 rejection_counts.get(index, 0),
@@ -139,9 +149,13 @@ class Health:
             )
 
         with self._lock:
+            indexes = list(candidates)
+            reachable = (index for index in indexes if not self._is_unreachable(index))
+            round_trips = (self._gateways[index].get_round_trip() for index in reachable)
+            nearest_round_trip = min(round_trips, default=math.inf)
             slow_round_trip = self._get_round_trip_limit(_Gateway.get_round_trip)
             slow_call_round_trip = self._get_round_trip_limit(_Gateway.get_call_round_trip)
-            return min(candidates, key=compute_rank, default=None)
+            return min(indexes, key=compute_rank, default=None)
 
     def request_hedge(
         self,
@@ -175,6 +189,33 @@ class Health:
                 self.probe_gateways(candidates, probe_interval_seconds)
             else:
                 self._hedge_credit -= cost
+            return target
+
+    def request_shortcut(
+        self, index: int, candidates: list[int], probe_interval_seconds: float
+    ) -> int | None:
+        """Return a candidate that spares a call the long link from `index` to the leader."""
+        with self._lock:
+            gateway, now = self._gateways[index], time.monotonic()
+            may_hedge = self._hedge_credit >= _CALLS_PER_HEDGE and now >= self._throttled_until
+            if not may_hedge or math.isinf(gateway.far_since):
+                return None
+            limit = gateway.get_call_round_trip() - _MIN_DETOUR_SECONDS
+            # An earlier report may be that of a neighbor, whose link has degraded too.
+            shorter = (
+                other
+                for other in candidates
+                if self._gateways[other].probed_at >= gateway.far_since
+                and not self._gateways[other].is_probe_in_flight
+                and not self._is_down(other)
+                and self._gateways[other].penalized_until <= now
+                and self._gateways[other].get_call_round_trip() < limit
+            )
+            target = self.select_gateway(shorter, {})
+            if target is None:
+                self.probe_gateways(candidates, probe_interval_seconds)
+            else:
+                self._hedge_credit -= _CALLS_PER_HEDGE
             return target
 
     def earn_hedge_credit(self) -> None:
@@ -233,4 +274,6 @@ class Health:
             elif not outcome.is_timeout:
                 gateway.reported_unready_at = time.monotonic()
             gateway.is_probe_in_flight, gateway.is_unready = False, not outcome.is_ready
+            is_far = outcome.leader_round_trip_seconds > _MIN_DETOUR_SECONDS
+            gateway.far_since = min(gateway.far_since, time.monotonic()) if is_far else math.inf
             gateway.last_probe = outcome

@@ -11,6 +11,8 @@ use super::ProbeOutcome;
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(60);
 /// Round trips that differ by less count as equal.
 const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(15);
+/// A waiting call is repeated at a gateway whose path to the leader is shorter by more than this.
+const MIN_DETOUR: Duration = Duration::from_millis(100);
 /// A gateway that was briefly silent is likely to be again, as under packet loss.
 const PENALTY_DURATION: Duration = Duration::from_secs(5);
 const CALLS_PER_HEDGE: u32 = 20;
@@ -40,6 +42,8 @@ struct Gateway {
     round_trips: [Option<Duration>; 2],
     /// As the gateway last reported it.
     leader_round_trip: Duration,
+    /// Since when that has exceeded `MIN_DETOUR`.
+    far_since: Option<Instant>,
     id: Option<u64>,
 }
 
@@ -80,8 +84,16 @@ impl Health {
         get_round_trip: fn(&Gateway) -> Option<Duration>,
         now: Instant,
     ) -> Option<Duration> {
-        let working = (0..self.gateways.len()).filter(|&index| !self.is_down(index, now));
-        let best = (working.filter_map(|index| get_round_trip(&self.gateways[index]))).min()?;
+        // During an election, the best is one that answers without being ready.
+        let ranks = self
+            .gateways
+            .iter()
+            .enumerate()
+            .filter_map(|(index, gateway)| {
+                let state = (self.is_unreachable(index, now), self.is_down(index, now));
+                Some((state, get_round_trip(gateway)?))
+            });
+        let (_, best) = ranks.min()?;
         Some(best + best / 8 + ROUND_TRIP_TOLERANCE)
     }
 
@@ -202,6 +214,34 @@ impl Health {
         Vec::from_iter(entries).join(",")
     }
 
+    pub fn is_far_from_leader(&self, index: usize) -> bool {
+        self.gateways[index].far_since.is_some()
+    }
+
+    /// Selects a candidate that spares a call the long link from `index` to the leader. That link has
+    /// degraded, or the leader has moved, since the call began.
+    pub fn select_shortcut(
+        &self,
+        index: usize,
+        candidates: impl Iterator<Item = usize>,
+        now: Instant,
+    ) -> Option<usize> {
+        let gateway = &self.gateways[index];
+        let far_since = gateway.far_since?;
+        let limit = gateway.get_call_round_trip()? - MIN_DETOUR;
+        let is_shorter = |&index: &usize| {
+            let other = &self.gateways[index];
+            let round_trip = other.get_call_round_trip();
+            // An earlier report may be that of a neighbor, whose link has degraded too.
+            other.probed_at >= Some(far_since)
+                && !other.is_probe_in_flight
+                && !self.is_down(index, now)
+                && !self.is_penalized(index, now)
+                && round_trip.is_some_and(|round_trip| round_trip < limit)
+        };
+        self.select_gateway(candidates.filter(is_shorter), now)
+    }
+
     pub fn has_hedge_credit(&self) -> bool {
         self.hedge_credit >= CALLS_PER_HEDGE
     }
@@ -287,6 +327,8 @@ impl Health {
         } = outcome
         {
             (gateway.leader_round_trip, gateway.id) = (leader_round_trip, gateway_id);
+            gateway.far_since =
+                (leader_round_trip > MIN_DETOUR).then(|| gateway.far_since.unwrap_or(now));
             let round_trip = gateway.probed_at.map(|time| now - time);
             gateway.round_trips = [round_trip, gateway.round_trips[0]];
         }
@@ -340,6 +382,20 @@ mod tests {
             health.start_call(expected_index);
             assert_eq!(health.select_gateway(0..3, now), Some(expected_index));
         }
+    }
+
+    #[test]
+    fn call_goes_to_the_nearest_survivor_during_an_election() {
+        let (mut health, start) = create_health([1, 90, 60]);
+        for index in 0..3 {
+            assert!(health.start_probe(index, Duration::ZERO, start));
+        }
+        let now = start + Duration::from_millis(90);
+        for index in [1, 2] {
+            health.finish_probe(index, ProbeOutcome::Unready, now);
+        }
+        health.start_call(2);
+        assert_eq!(health.select_gateway(0..3, now), Some(2));
     }
 
     #[test]

@@ -337,18 +337,34 @@ impl Execution<'_> {
         if !lock_health(&failover.health).is_heard_since(index, now - interval / 2) {
             failover.probe_gateways([index], interval / 2);
         }
-        let mut health = lock_health(&failover.health);
-        let (hedge_at, lost_at) = self.get_hedge_times(&health, index, uploaded_at)?;
-        let may_hedge = health.has_hedge_credit() && !health.is_throttled(now);
-        if now < if may_hedge { hedge_at } else { lost_at } {
-            return None;
+        if lock_health(&failover.health).is_far_from_leader(index) {
+            failover.probe_gateways(
+                self.list_candidates(now),
+                RANK_REFRESH_INTERVAL.max(interval),
+            );
         }
-        let candidates = self.list_candidates(now);
-        let Some(target) = health.select_hedge_target(index, now >= lost_at, candidates, now)
-        else {
-            drop(health);
-            failover.probe_gateways(self.list_candidates(now), interval / 2);
-            return None;
+        let mut health = lock_health(&failover.health);
+        let may_hedge = health.has_hedge_credit() && !health.is_throttled(now);
+        let is_small = self.profile.body_bytes <= MAX_QUICKLY_HEDGED_BYTES;
+        let shortcut = (may_hedge && is_small && !self.profile.is_retry)
+            .then(|| health.select_shortcut(index, self.list_candidates(now), now));
+        let target = match shortcut.flatten() {
+            Some(target) => target,
+            None => {
+                let (hedge_at, lost_at) = self.get_hedge_times(&health, index, uploaded_at)?;
+                if now < if may_hedge { hedge_at } else { lost_at } {
+                    return None;
+                }
+                let candidates = self.list_candidates(now);
+                let Some(target) =
+                    health.select_hedge_target(index, now >= lost_at, candidates, now)
+                else {
+                    drop(health);
+                    failover.probe_gateways(self.list_candidates(now), interval / 2);
+                    return None;
+                };
+                target
+            }
         };
         if may_hedge {
             health.charge_hedge();

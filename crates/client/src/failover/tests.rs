@@ -23,6 +23,8 @@ enum State {
     /// Answers probes and calls with 503.
     Unavailable,
     Throttling,
+    /// Ready, but its link to the leader is so slow that calls time out.
+    Degraded,
 }
 
 struct Cluster {
@@ -46,6 +48,10 @@ impl Cluster {
             let outcome = match state {
                 State::Working | State::Throttling => ProbeOutcome::Ready {
                     leader_round_trip: Duration::ZERO,
+                    gateway_id: None,
+                },
+                State::Degraded => ProbeOutcome::Ready {
+                    leader_round_trip: Duration::from_millis(260),
                     gateway_id: None,
                 },
                 State::Leaderless | State::Unavailable => ProbeOutcome::Unready,
@@ -112,6 +118,18 @@ async fn call_is_hedged_once_past_two_lost_gateways() {
         assert!((60..90).contains(&added_wait_ms), "{added_wait_ms}");
         assert_eq!(cluster.measure_added_wait_ms(SUBMISSION).await, 0);
         assert_eq!(cluster.failover.get_hedge_count(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_call_leaves_a_gateway_whose_link_to_the_leader_has_degraded() {
+    for (degraded_count, expected_count) in [(2, 1), (5, 0)] {
+        let cluster = Cluster::create_warm().await;
+        cluster.set_states(0..degraded_count, State::Degraded);
+        let call = cluster.execute_call(SUBMISSION, SIGNING_TIME);
+        let result = tokio::time::timeout(RANK_REFRESH_INTERVAL + SIGNING_TIME * 2, call).await;
+        assert_eq!(result.is_ok(), expected_count == 1);
+        assert_eq!(cluster.failover.get_hedge_count(), expected_count);
     }
 }
 
