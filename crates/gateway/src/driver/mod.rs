@@ -308,6 +308,7 @@ async fn serve(
             }
         }
     }
+    replica.resign().await;
     api_server.stop().await;
     replica.shutdown().await;
     Ok(())
