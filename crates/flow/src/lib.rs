@@ -20,4 +20,6 @@ pub use latency::{LatencyEstimator, compute_outlier_threshold};
 pub use log_window::{PAUSE_FACTOR, WINDOW_BYTES};
 pub use reserve::subtract_reserve;
 pub use timers::Timers;
-pub use timing::{MAX_FSYNC_TIME, MAX_ROUND_TRIP};
+pub use timing::{
+    MAX_ELECTION_TIME, MAX_FSYNC_TIME, MAX_ROUND_TRIP, PING_TIMEOUT, WIDE_AREA_ROUND_TRIP,
+};

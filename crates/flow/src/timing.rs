@@ -1,8 +1,19 @@
-//! The inputs from which timeouts are derived where nothing has been measured.
+//! The inputs from which timeouts are derived where nothing has been measured: round trips, the
+//! time of an election and that of an fsync.
 
 use std::time::Duration;
 
+/// Distance alone rarely makes a round trip longer. It is also TCP's least retransmission timeout.
+pub const WIDE_AREA_ROUND_TRIP: Duration = Duration::from_millis(200);
 /// The longest round trip between two gateways at which a command commits.
 pub const MAX_ROUND_TRIP: Duration = Duration::from_millis(1100);
+/// The longest round trip at which a signer or a coordinator works.
+const MAX_MEMBER_ROUND_TRIP: Duration = Duration::from_secs(3);
 /// A write that takes this long counts as blocked. A saturated store stalls for a tenth of it.
 pub const MAX_FSYNC_TIME: Duration = Duration::from_secs(3);
+/// Pre-votes, votes and the first commit take a round trip each, at most.
+pub const MAX_ELECTION_TIME: Duration = MAX_ROUND_TRIP.saturating_mul(3);
+
+/// For the answer of a signer or a coordinator, with a third to spare.
+pub const PING_TIMEOUT: Duration =
+    Duration::from_millis(MAX_MEMBER_ROUND_TRIP.as_millis() as u64 * 4 / 3);

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use frostproof_flow::PING_TIMEOUT;
 use frostproof_protocol::{
     Group, Hash, Manifest, PublicKey, RequestId, SigningKey,
     wire::{GatewayToCoordinator, GatewayToSigner, TrafficClass, encode_message},
@@ -13,9 +14,6 @@ use frostproof_protocol::{
 use frostproof_store::{Command, Outcome, RefusalCode, RequestResult, StoreReader};
 
 use crate::{Document, FollowerToLeader, LeaderToFollower, Metrics, omissions::Omissions};
-
-/// Exceeds the longest supported round trip, 3 s.
-pub(crate) const PING_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Timers use `monotonic`. Only stored timestamps and reports use `unix_ms`.
 #[derive(Clone, Copy, Debug)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::SigningKey;
-use frostproof_flow::MAX_ROUND_TRIP;
+use frostproof_flow::{MAX_ROUND_TRIP, WIDE_AREA_ROUND_TRIP};
 use frostproof_transport::LinkOptions;
 use openraft::SnapshotPolicy;
 
@@ -23,7 +23,9 @@ const LINK_TIMEOUT: Duration = Duration::from_secs(3);
 /// TCP, TLS and the hello take three round trips. The fourth covers one retransmission.
 const HANDSHAKE_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_mul(4);
 /// After this long without a Raft message, the status names no leader, whatever the heartbeats say.
-pub(crate) const LEADER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// It covers the longest round trip and two retransmissions.
+pub(crate) const LEADER_TIMEOUT: Duration =
+    MAX_ROUND_TRIP.saturating_add(WIDE_AREA_ROUND_TRIP.saturating_mul(2));
 
 /// One replica of the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::signers::WIDE_AREA_ROUND_TRIP;
+use frostproof_flow::WIDE_AREA_ROUND_TRIP;
 
 /// The backoff doubles with each level, so a recovery is noticed within half a minute.
 const MAX_LEVEL: u32 = 8;

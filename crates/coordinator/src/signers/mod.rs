@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use frostproof_flow::{Cost, Timers, compute_outlier_threshold};
+use frostproof_flow::{Cost, Timers, WIDE_AREA_ROUND_TRIP, compute_outlier_threshold};
 use frostproof_protocol::{
     Manifest, PublicKey,
     wire::{CoordinatorToSigner, MAX_SLOW_SIGNER_COUNT, SlowSigner, TrafficClass, WireCommitment},
@@ -44,8 +44,6 @@ pub const MAX_MEASURED_TIMEOUT: Duration = Duration::from_secs(1);
 /// Half of what a signer of release 0.3.0 holds. The other half is for its own offers, and for nonces
 /// whose commitments were lost.
 pub const MAX_INITIAL_POOL_SIZE: usize = 512;
-/// Distance alone rarely makes a round trip longer.
-const WIDE_AREA_ROUND_TRIP: Duration = Duration::from_millis(200);
 /// A few times the CPU time of a ping.
 const PING_SPACING: Duration = Duration::from_micros(80);
 const MIN_HINT_INTERVAL: Duration = Duration::from_secs(5);

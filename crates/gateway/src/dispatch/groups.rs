@@ -8,7 +8,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use frostproof_flow::{CircuitBreaker, LatencyEstimator, SizeClass};
+use frostproof_flow::{CircuitBreaker, LatencyEstimator, SizeClass, WIDE_AREA_ROUND_TRIP};
 use frostproof_frost::SignatureVerifier;
 use frostproof_protocol::{Group, Manifest, Name, Priority, RequestId, wire::TrafficClass};
 use frostproof_store::Request;
@@ -23,7 +23,7 @@ use super::{
 use crate::Now;
 
 /// Assumed until a request has been signed: a round trip between continents.
-const INITIAL_LATENCY: Duration = Duration::from_millis(100);
+const INITIAL_LATENCY: Duration = WIDE_AREA_ROUND_TRIP.checked_div(2).unwrap();
 /// A coordinator sends the payload to t members, at an assumed 100 MB/s in all.
 const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_nanos(100);
 /// A coordinator has time for a refill of its pools and for a retry before another gets the request.

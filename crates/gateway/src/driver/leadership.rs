@@ -3,6 +3,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use frostproof_distribution::Publisher;
+use frostproof_flow::MAX_ELECTION_TIME;
 use frostproof_node::{Actions, EncodedMessage, LinkTable, PeerEvent, get_unix_ms};
 use frostproof_protocol::{
     GatewayEntry, Manifest, PublicKey, SigningKey,
@@ -36,8 +37,6 @@ use crate::{
 };
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
-/// Longer than an election. After a restore, the old cluster's leader never learns of a successor.
-const LEADERLESS_TERM_TIMEOUT: Duration = Duration::from_secs(3);
 /// A transfer proves that its link works for this long after each piece, which takes 260 ms at 0.5 Mbit/s.
 const PIECE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The links' tasks share the driver's thread, and write between two passes.
@@ -239,10 +238,11 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
     }
 
     /// A node ignores lower terms, such as a restored cluster's, until its link to this gateway ends.
+    /// After a restore, the old cluster's leader never learns of a successor.
     fn withdraw_announced_term(&mut self) {
         if self
             .leaderless_since
-            .is_some_and(|since| since.elapsed() >= LEADERLESS_TERM_TIMEOUT)
+            .is_some_and(|since| since.elapsed() >= MAX_ELECTION_TIME)
             && std::mem::take(&mut self.has_announced_term)
         {
             tracing::warn!(

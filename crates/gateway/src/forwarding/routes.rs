@@ -5,10 +5,11 @@ use std::{
     time::Duration,
 };
 
+use frostproof_flow::PING_TIMEOUT;
 use frostproof_protocol::PublicKey;
 
 use super::{FollowerReport, LeaderToFollower, RouteId};
-use crate::{Output, REACHABILITY_INTERVAL, context::PING_TIMEOUT};
+use crate::{Output, REACHABILITY_INTERVAL};
 
 #[derive(Default)]
 pub(crate) struct Routes {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use frostproof_flow::PING_TIMEOUT;
+
 const PING_INTERVAL: Duration = Duration::from_millis(50);
-/// A ping that is unanswered for this long is replaced.
-const PING_TIMEOUT: Duration = Duration::from_secs(4);
 /// Their minimum has little queueing, and follows a degraded link within this many round trips.
 const SAMPLE_COUNT: usize = 4;
 
