@@ -15,7 +15,7 @@ const NICE_INCREMENT: i32 = 10;
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     (Builder::new_current_thread()
         .thread_name("background")
-        .on_thread_start(|| lower_thread_priority(NICE_INCREMENT))
+        .on_thread_start(lower_thread_priority)
         .build())
     .expect("a runtime without I/O needs no resources")
 });
@@ -28,13 +28,12 @@ pub fn spawn_background_job<T: Send + 'static>(
     RUNTIME.spawn_blocking(work)
 }
 
-/// Affects only the calling thread, and only on Linux.
-pub fn lower_thread_priority(nice_increment: i32) {
+fn lower_thread_priority() {
     // Elsewhere the priority belongs to the whole process.
     if cfg!(target_os = "linux")
         && let Ok(nice) = getpriority_process(None)
     {
-        let _ = setpriority_process(None, nice + nice_increment);
+        let _ = setpriority_process(None, nice + NICE_INCREMENT);
     }
 }
 

@@ -21,7 +21,7 @@ mod token_bucket;
 mod vm_generation;
 mod witness;
 
-pub use background::{lower_thread_priority, spawn_background_job};
+pub use background::spawn_background_job;
 pub use bounded_listener::{BoundedListener, ConnectionPermit};
 pub use clock::get_unix_ms;
 pub use config::{ConfigError, deserialize_path, load_config, resolve_path};

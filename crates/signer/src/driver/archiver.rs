@@ -8,7 +8,7 @@ use std::{
 
 use crate::audit::archive_segments;
 
-/// The lowest priority: the work can wait for the end of a backfill, whose threads have 10.
+/// The lowest priority: the work can wait for the end of a backfill.
 const NICE_INCREMENT: i32 = 19;
 
 #[derive(Default)]
@@ -42,7 +42,7 @@ impl Archiver {
         }
         let (directory, shared) = (self.directory.clone(), self.state.clone());
         let run_passes = move || {
-            frostproof_node::lower_thread_priority(NICE_INCREMENT);
+            super::priority::yield_to_other_threads(NICE_INCREMENT);
             let mut open_index = open_index;
             loop {
                 if let Err(error) = archive_segments(&directory, open_index) {

@@ -24,6 +24,7 @@ use tokio::{
 use super::{
     bundle_directory::BundleDirectory, clock::Clock, file_watch::FileWatch,
     policy_hook::HookRunner, reply_buffer::ReplyBuffer, storage::Storage,
+    worker_pools::WorkerPools,
 };
 use crate::{Incoming, Keyring, Metrics, Outgoing, Output, Policy, Signer, Time};
 
@@ -40,6 +41,7 @@ pub(super) struct Environment {
     pub storage: Storage,
     pub vm_generation: VmGeneration,
     pub approvals_watch: FileWatch,
+    pub worker_pools: WorkerPools,
     pub hook_runner: Option<Arc<HookRunner>>,
 }
 
@@ -271,10 +273,7 @@ impl State {
                 Output::Bundle(operation) => self.environment.bundles.queue_operation(operation),
                 Output::RunJob(job) => {
                     let event_loop = self.get_event_loop();
-                    let handle = match job.is_background() {
-                        true => frostproof_node::spawn_background_job(|| job.run()),
-                        false => tokio::task::spawn_blocking(|| job.run()),
-                    };
+                    let handle = self.environment.worker_pools.spawn_job(job);
                     tokio::spawn(async move {
                         if let Ok(result) = handle.await {
                             event_loop

@@ -15,9 +15,13 @@ pub(super) fn disable_fast_bins() {
     }
 }
 
-/// Returns the free pages between allocations to the kernel, which glibc never does by itself.
 pub(super) async fn trim_heap() {
     tokio::time::sleep(TRIM_DELAY).await;
+    release_free_pages();
+}
+
+/// Returns the free pages between allocations to the kernel, which glibc never does by itself.
+pub(super) fn release_free_pages() {
     // SAFETY: `malloc_trim` takes no pointer and has no precondition.
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     #[expect(unsafe_code, reason = "no library wraps this call")]

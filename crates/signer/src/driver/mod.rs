@@ -11,9 +11,11 @@ mod header_file;
 mod heap;
 mod keyring_loader;
 mod policy_hook;
+mod priority;
 mod reply_buffer;
 mod standby;
 mod storage;
+mod worker_pools;
 
 use std::{
     pin::pin,
@@ -41,6 +43,7 @@ use self::{
     policy_hook::HookRunner,
     standby::{BlockingCall, run_with_standby},
     storage::Storage,
+    worker_pools::WorkerPools,
 };
 use crate::{Config, Hooks, Metrics, Signer, SignerOptions, metrics::ConditionGauge};
 
@@ -141,6 +144,7 @@ async fn serve(
         storage: storage.clone(),
         vm_generation,
         approvals_watch,
+        worker_pools: WorkerPools::new(thread_count),
         hook_runner: config.policy.hook.clone().map(HookRunner::new),
     };
     let event_loop = EventLoop::new(signer, environment);

@@ -6,17 +6,19 @@ use frostproof_protocol::wire::TrafficClass;
 
 use super::Signer;
 
-/// The rounds in one quantum of live traffic. The cost per round falls steeply up to this many.
-pub(super) const LIVE_QUANTUM_ROUND_COUNT: usize = 16;
+/// The rounds in one quantum of single requests. The cost per round falls steeply up to this many.
+pub(super) const SINGLE_QUANTUM_ROUND_COUNT: usize = 16;
+/// Enough for one check of all their group commitments, and short enough to spread over many cores.
+const RELEASE_QUANTUM_ROUND_COUNT: usize = 32;
 /// No live round waits for a worker's quantum of backfill, so it can be longer.
 const BACKFILL_QUANTUM_ROUND_COUNT: usize = 128;
 /// Without workers, a round waits for a quantum of other rounds before each of its stages.
-const SINGLE_THREAD_QUANTUM_ROUND_COUNT: usize = 8;
+const NO_WORKER_QUANTUM_ROUND_COUNT: usize = 8;
 
 /// A computation that needs none of the signer's state.
 pub struct Job {
     compute: Box<dyn FnOnce() -> JobResult + Send>,
-    is_background: bool,
+    class: TrafficClass,
 }
 
 pub struct JobResult(pub(super) Box<dyn FnOnce(&mut Signer) + Send>);
@@ -24,7 +26,7 @@ pub struct JobResult(pub(super) Box<dyn FnOnce(&mut Signer) + Send>);
 impl Job {
     /// `compute` runs on any thread, and `apply` in [`Signer::handle_job_result`].
     pub(super) fn new<T: Send + 'static>(
-        is_background: bool,
+        class: TrafficClass,
         compute: impl FnOnce() -> T + Send + 'static,
         apply: impl FnOnce(&mut Signer, T) + Send + 'static,
     ) -> Self {
@@ -32,15 +34,12 @@ impl Job {
             let value = compute();
             JobResult(Box::new(|signer| apply(signer, value)))
         });
-        Self {
-            compute,
-            is_background,
-        }
+        Self { compute, class }
     }
 
-    /// Returns whether the job's thread should have a lower priority than live rounds.
-    pub fn is_background(&self) -> bool {
-        self.is_background
+    /// Returns the priority of the job's thread. Work that serves no one class counts as `Release`.
+    pub fn get_class(&self) -> TrafficClass {
+        self.class
     }
 
     pub fn run(self) -> JobResult {
@@ -101,9 +100,10 @@ impl Workers {
 
     pub fn get_quantum_round_count(&self, class: TrafficClass) -> usize {
         match class {
-            _ if self.max_job_count == 0 => SINGLE_THREAD_QUANTUM_ROUND_COUNT,
+            _ if self.max_job_count == 0 => NO_WORKER_QUANTUM_ROUND_COUNT,
             TrafficClass::Backfill => BACKFILL_QUANTUM_ROUND_COUNT,
-            _ => LIVE_QUANTUM_ROUND_COUNT,
+            TrafficClass::Release => RELEASE_QUANTUM_ROUND_COUNT,
+            TrafficClass::Single => SINGLE_QUANTUM_ROUND_COUNT,
         }
     }
 

@@ -8,7 +8,7 @@ use frostproof_evidence::{
     verify_exclusion_of_known_proof, verify_header,
 };
 use frostproof_flow::{Cost, FairQueue, ROUND_COST, compute_cost};
-use frostproof_protocol::{Canonical, Case, CommitmentPackage, Evidence, Hash};
+use frostproof_protocol::{Canonical, Case, CommitmentPackage, Evidence, Hash, wire::TrafficClass};
 
 use super::{
     Job, Output, Signer, recent_map::RecentMap, request_queue::MAX_SMALL_COST,
@@ -200,7 +200,7 @@ impl Signer {
             self.metrics.clone(),
         );
         let job = Job::new(
-            true,
+            TrafficClass::Release,
             move || (proof.run_checks(&keyring, &convictions, &metrics), keyring),
             |signer, (checked, keyring)| {
                 signer.proof_queue.is_job_running = false;

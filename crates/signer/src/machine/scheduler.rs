@@ -9,7 +9,7 @@ use frostproof_protocol::{PublicKey, wire::TrafficClass};
 
 use super::{
     Job, JobResult, Output, Signer, Time,
-    jobs::{LIVE_QUANTUM_ROUND_COUNT, Placement, Stage},
+    jobs::{Placement, SINGLE_QUANTUM_ROUND_COUNT, Stage},
     nonce_pool::MAX_OFFER_SIZE,
     request_queue::Message,
     verification::{Verification, verify_messages},
@@ -78,8 +78,7 @@ impl Signer {
             return apply(self, compute());
         }
         self.workers.start_job(class, stage);
-        let is_background = class == TrafficClass::Backfill;
-        let job = Job::new(is_background, compute, move |signer, value| {
+        let job = Job::new(class, compute, move |signer, value| {
             signer.workers.finish_job(class, stage);
             apply(signer, value);
         });
@@ -139,7 +138,7 @@ impl Signer {
                 signer.request_queue.finish_large_job();
                 signer.finish_verification(task);
             };
-            let job = Job::new(true, || task.run(), apply);
+            let job = Job::new(TrafficClass::Release, || task.run(), apply);
             self.actions.outputs.push_back(Output::RunJob(job));
         }
     }
@@ -212,7 +211,7 @@ impl Signer {
             let replaces_pool = pool.must_replace_pool();
             let order = pool.order_offer(self.now.monotonic, &mut self.nonce_source);
             let is_inline = replaces_pool
-                || order.get_nonce_count() <= LIVE_QUANTUM_ROUND_COUNT
+                || order.get_nonce_count() <= SINGLE_QUANTUM_ROUND_COUNT
                 || self.workers.get_max_job_count() == 0;
             let send_offer = move |signer: &mut Signer, nonces| {
                 if let Some(link) = signer.links.get_mut(&peer)
@@ -225,7 +224,7 @@ impl Signer {
             if is_inline {
                 send_offer(self, order.derive_nonces());
             } else {
-                let job = Job::new(false, || order.derive_nonces(), send_offer);
+                let job = Job::new(TrafficClass::Release, || order.derive_nonces(), send_offer);
                 self.actions.outputs.push_back(Output::RunJob(job));
             }
         }

@@ -92,8 +92,11 @@ fn single_request_waits_for_no_job_of_backfill_or_of_a_release_in_its_group() {
     queue_files(&mut harness, 0, TrafficClass::Backfill, 0..256);
     queue_files(&mut harness, 0, TrafficClass::Release, 256..356);
     let jobs = take_jobs(&mut harness);
-    let priorities = Vec::from_iter(jobs.iter().map(|job| job.is_background()));
-    assert_eq!(priorities, [false, false, true, true]);
+    let priorities = Vec::from_iter(jobs.iter().map(|job| job.get_class()));
+    assert_eq!(
+        priorities,
+        [[TrafficClass::Release; 2], [TrafficClass::Backfill; 2]].concat()
+    );
     expect_share(&request_share(&mut harness, 0, "single"));
 }
 
