@@ -41,3 +41,33 @@ The `step_times` example, old and new alternately, five runs each, on a busy Zen
 16.4 µs before and 15.6 to 21.3 µs after. Best against best, that is 5.2 µs per signer and 0.05 ms per signature, for any message size.
 
 Not covered: two faults that agree with each other, and faults in code.
+
+## The check of a batch
+
+The steps and their order are unchanged: compute the share, sign the envelope, and then check the signed bytes against a coefficient that is verified, a
+binding factor that is hashed again, and a challenge that is reduced again. Only the last step, the share equation, is new. It has two forms.
+
+| rounds built together | the equation | cost with IFMA |
+| --- | --- | --- |
+| one or two | The round keeps the encoding of D + ρE, a by-product of the group commitment. The check compares it with that of zB - cλY. | as before |
+| more, or the portable backend | The equations of all shares are added with weights, and the sum must vanish. If it does not, each is checked alone. | a third, from 16 shares on |
+
+| new value | effect of a fault | guard |
+| --- | --- | --- |
+| a hint of the coordinator | none: the check reads none | A round is built only from hints that were verified ([hints.md](hints.md)). A wrong group commitment would also make the package malformed, which convicts no member. |
+| the encoding of D + ρE | the comparison fails; no share reads it | `flipped_bit_yields_the_valid_share_or_none` |
+| the stored x of D, of E and of Y | none | Each is checked against its encoding at every use, and computed again if it is wrong. The same test flips those of D and E. |
+| D and E of the weighted sum | the binding factor differs | They are decoded from the bytes that the package lists and that the check has just hashed. |
+| the index of the member's points | they are not used | The check finds the entry by the envelope's identifier. |
+| the one inversion of all coefficients | every coefficient is wrong | Each is verified by itself, without an inversion. |
+| a weight | none, unless a share is wrong too | That would be two faults. |
+| several shares whose errors cancel | the sum still fails | The weights are 126 bits of a hash of all shares: `errors_that_cancel_yield_no_share`. |
+
+D, E and Y have prime order, so the cofactor in the sum hides nothing. A coordinator cannot make a share invalid, and so has nothing to hide in the sum.
+
+A first draft decoded D and E again from the wire points, which equal the nonce's commitment. That looked more independent, and was weaker than the old
+check. If a fault negates a point while the round is built, and a coordinator sends packages that predict this, the package lists -D, the check passes
+for D, and the judge convicts. `point_corrupted_during_decoding_yields_no_share` covers it.
+
+Rejected: checking z against a second copy of the nonces and the secret share, with no curve arithmetic. It would save about 3 µs of a batched round and
+10 µs of a lone one. But it would no longer evaluate the judge's equation, and the commitments would need a check of their own.

@@ -13,6 +13,9 @@ const BLOCK_BYTES: usize = 128;
 /// A longer message is hashed where it is, because lanes need a padded copy.
 const MAX_COPIED_BYTES: usize = 8 << 10;
 
+/// No backend hashes this few messages in lanes.
+const MAX_SERIAL_MESSAGE_COUNT: usize = 2;
+
 type Block = [u8; BLOCK_BYTES];
 
 #[rustfmt::skip]
@@ -65,7 +68,11 @@ impl Prefix {
     };
 
     pub fn new(parts: &[&[u8]]) -> Self {
-        let mut prefix = Self::EMPTY;
+        Self::EMPTY.append_parts(parts.iter().copied())
+    }
+
+    fn append_parts<'a>(self, parts: impl IntoIterator<Item = &'a [u8]>) -> Self {
+        let mut prefix = self;
         for part in parts {
             let offset = prefix.length % BLOCK_BYTES;
             let (head, rest) = part.split_at(part.len().min(BLOCK_BYTES - offset));
@@ -87,20 +94,30 @@ pub struct HashBatch {
     padded_bytes: Vec<u8>,
     /// The state of each message, and the bytes that it still needs.
     messages: Vec<([u64; 8], Range<usize>)>,
+    /// The messages are too few for lanes, so only their last blocks are copied.
+    is_serial: bool,
 }
 
 impl HashBatch {
+    /// The counts are estimates.
     pub fn with_capacity(message_count: usize, block_count: usize) -> Self {
+        let is_serial = message_count <= MAX_SERIAL_MESSAGE_COUNT;
+        let block_count = if is_serial {
+            2 * message_count
+        } else {
+            block_count
+        };
         Self {
             padded_bytes: Vec::with_capacity(block_count * BLOCK_BYTES),
             messages: Vec::with_capacity(message_count),
+            is_serial,
         }
     }
 
     /// Adds the concatenation of `parts`.
     pub fn push(&mut self, parts: &[&[u8]]) {
         if parts.iter().any(|part| part.len() > MAX_COPIED_BYTES) {
-            self.push_with_prefix(&Prefix::new(parts), []);
+            self.push_padded(&Prefix::new(parts), []);
         } else {
             self.push_with_prefix(&Prefix::EMPTY, parts.iter().copied());
         }
@@ -112,6 +129,13 @@ impl HashBatch {
         prefix: &Prefix,
         parts: impl IntoIterator<Item = &'a [u8]>,
     ) {
+        match self.is_serial {
+            true => self.push_padded(&prefix.clone().append_parts(parts), []),
+            false => self.push_padded(prefix, parts),
+        }
+    }
+
+    fn push_padded<'a>(&mut self, prefix: &Prefix, parts: impl IntoIterator<Item = &'a [u8]>) {
         let bytes = &mut self.padded_bytes;
         let (start, partial_length) = (bytes.len(), prefix.length % BLOCK_BYTES);
         bytes.extend_from_slice(&prefix.partial_block[..partial_length]);
@@ -125,9 +149,9 @@ impl HashBatch {
         self.messages.push((prefix.state, start..bytes.len()));
     }
 
-    /// Returns the digests, in the order of the messages, and empties the batch.
-    pub fn finalize(&mut self, backend: impl Arithmetic) -> Vec<[u8; 64]> {
-        let mut jobs: Vec<_> = (self.messages.drain(..))
+    /// Returns the digests, in the order of the messages.
+    pub fn finalize(self, backend: impl Arithmetic) -> Vec<[u8; 64]> {
+        let mut jobs: Vec<_> = (self.messages.into_iter())
             .map(|(state, range)| Job {
                 state,
                 blocks: self.padded_bytes[range].as_chunks().0,
@@ -139,9 +163,7 @@ impl HashBatch {
             digest.copy_from_slice(job.state.map(u64::to_be_bytes).as_flattened());
             digest
         };
-        let digests = jobs.iter().map(encode_state).collect();
-        self.padded_bytes.clear();
-        digests
+        jobs.iter().map(encode_state).collect()
     }
 }
 

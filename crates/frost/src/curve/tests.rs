@@ -135,7 +135,9 @@ compare_backends!(decode_points, 1_000);
 fn recover_commitments<A: Arithmetic>(backend: A, rng: &mut StdRng) -> Vec<[u8; 32]> {
     let mut keys = generate_list(10, rng, |rng| Key::new(generate_point(rng)));
     keys.push(Key::new(generate_point(rng)));
-    let equations = generate_list(20, rng, |rng| SchnorrEquation {
+    // Long lists have keys with and without wide tables.
+    let max_length = if rng.random_ratio(1, 20) { 400 } else { 20 };
+    let equations = generate_list(max_length, rng, |rng| SchnorrEquation {
         key: keys.choose(rng).unwrap(),
         response: generate_scalar(rng),
         challenge: generate_scalar(rng),
@@ -179,7 +181,7 @@ fn hash_messages<A: Arithmetic>(backend: A, rng: &mut StdRng) -> Vec<[u8; 64]> {
         let max_length = *[130, 260, 700, 20_000].choose(rng).unwrap();
         generate_list(max_length, rng, |rng| rng.random::<u8>())
     });
-    let mut batch = HashBatch::with_capacity(0, 0);
+    let mut batch = HashBatch::with_capacity(messages.len(), 0);
     for message in &messages {
         let (first, rest) = message.split_at(rng.random_range(0..=message.len()));
         let (second, third) = rest.split_at(rng.random_range(0..=rest.len()));

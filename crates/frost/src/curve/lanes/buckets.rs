@@ -7,6 +7,7 @@ use std::array;
 use super::multiples::Digits;
 use super::multiscalar::{PositionSums, Term};
 use super::points::{IDENTITY, IDENTITY_ADDEND, Point, Points};
+use super::rows::Rows;
 use crate::simd::{Cpu, LANE_COUNT, Mask, map_indices};
 
 type BucketDigits = Digits<8>;
@@ -26,7 +27,7 @@ pub fn sum_with_buckets<C: Cpu>(cpu: C, terms: &[Term]) -> PositionSums {
         let lanes = array::from_fn(|lane| terms.get(lane).map_or(&IDENTITY, |term| term.1));
         Points::load(cpu, lanes).compute_addends().store(addends);
     }
-    let mut output = vec![[IDENTITY_ADDEND; LANE_COUNT]; BucketDigits::COUNT / LANE_COUNT];
+    let mut output = Rows::new(BucketDigits::COUNT / LANE_COUNT);
     let mut buckets: [_; LANE_COUNT] = array::from_fn(|_| Box::new(Buckets([IDENTITY; _])));
     for (vector_index, output) in output.iter_mut().enumerate() {
         let mut buffer = Points::load(cpu, [&IDENTITY; LANE_COUNT]);
@@ -55,7 +56,7 @@ pub fn sum_with_buckets<C: Cpu>(cpu: C, terms: &[Term]) -> PositionSums {
                 buckets.0[magnitude] = IDENTITY;
             }
         }
-        sums.compute_addends().store(output);
+        sums.compute_addends().store(&mut output.0);
     }
     output
 }

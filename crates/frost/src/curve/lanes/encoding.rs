@@ -200,21 +200,31 @@ pub fn encode_points<C: Cpu>(cpu: C, points: &[Point]) -> Vec<HintedPoint> {
     if points.is_empty() {
         return Vec::new();
     }
-    let mut product = Reduced::splat(cpu, ONE);
-    let mut vectors = Vec::with_capacity(points.len().div_ceil(LANE_COUNT));
-    for points in points.chunks(LANE_COUNT) {
+    let load_coordinates = |points| {
         let lanes = pad_points(points);
-        let [x, y, z, _] = cpu.run(
+        cpu.run(
             #[inline(always)]
             || Coordinates::load_lanes(cpu, lanes),
-        );
-        vectors.push([x, y, z, product]);
-        product = multiply(&product, &z);
+        )
+    };
+    // For each vector but the first, the product of Z over those before it.
+    let mut prefixes = Vec::with_capacity((points.len() - 1) / LANE_COUNT);
+    let mut product = load_coordinates(points)[2];
+    for points in points.chunks(LANE_COUNT).skip(1) {
+        prefixes.push(product);
+        product = multiply(&product, &load_coordinates(points)[2]);
     }
     let mut inverse = invert_lanes(&product);
     let mut outputs = vec![HintedPoint::new([0; 32]); points.len()];
-    for ([x, y, z, prefix], outputs) in vectors.iter().zip(outputs.chunks_mut(LANE_COUNT)).rev() {
-        let inverse_z = multiply(&inverse, prefix);
+    for (points, outputs) in points
+        .chunks(LANE_COUNT)
+        .zip(outputs.chunks_mut(LANE_COUNT))
+        .rev()
+    {
+        let [x, y, z, _] = &load_coordinates(points);
+        let inverse_z = prefixes
+            .pop()
+            .map_or(inverse, |prefix| multiply(&inverse, &prefix));
         inverse = multiply(&inverse, z);
         let [x, y] = [x, y].map(|coordinate| store_elements(&multiply(coordinate, &inverse_z)));
         for (output, (x_hint, mut encoding)) in outputs.iter_mut().zip(x.into_iter().zip(y)) {

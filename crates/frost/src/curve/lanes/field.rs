@@ -69,6 +69,11 @@ impl Coordinates {
         Self(map_limbs!(|i| [a[i], b[i], c[i], d[i]]))
     }
 
+    /// Reads one word of each cache line.
+    pub fn load_into_cache(&self) {
+        std::hint::black_box(self.0[0][0] ^ self.0[2][0] ^ self.0[4][0]);
+    }
+
     /// Vector `i` of the result holds element `i` of each lane's coordinates.
     #[inline(always)]
     pub fn load_lanes<C: Cpu>(cpu: C, lanes: [&Self; LANE_COUNT]) -> [Reduced<C>; 4] {

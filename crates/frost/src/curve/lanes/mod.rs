@@ -11,6 +11,7 @@ mod field;
 mod multiples;
 mod multiscalar;
 mod points;
+mod rows;
 
 use std::array;
 use std::sync::OnceLock;
@@ -48,13 +49,12 @@ impl<C: Cpu> Arithmetic for C {
     }
 
     fn multiply_by_cofactor(self, points: &[Point]) -> Vec<Point> {
-        let mut output = vec![IDENTITY; points.len().next_multiple_of(LANE_COUNT)];
-        for (points, output) in points.chunks(LANE_COUNT).zip(output.as_chunks_mut().0) {
-            let mut points = Points::load(self, pad_points(points));
-            points.double(3);
-            points.store(output.each_mut());
+        let mut output = Vec::with_capacity(points.len());
+        for points in points.chunks(LANE_COUNT) {
+            let mut lanes = Points::load(self, pad_points(points));
+            lanes.double(3);
+            output.extend_from_slice(&lanes.get_lanes()[..points.len()]);
         }
-        output.truncate(points.len());
         output
     }
 
@@ -78,7 +78,7 @@ impl<C: Cpu> Arithmetic for C {
             for offset in (group_size..max_length).step_by(group_size) {
                 sums.add(&load_points(offset).compute_addends(), 0);
             }
-            sums.sum_groups(lists.len(), &mut output);
+            output.extend(sums.sum_groups(lists.len()));
         }
         output
     }

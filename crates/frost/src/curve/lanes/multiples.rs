@@ -2,7 +2,8 @@
 
 use curve25519_dalek::Scalar;
 
-use super::points::{Addend, Addends, IDENTITY_ADDEND, Points};
+use super::points::{Addend, Addends, IDENTITY_ADDEND, Point, Points};
+use super::rows::Rows;
 use crate::simd::{Cpu, LANE_COUNT, Mask};
 
 /// The number of 32-bit words in a scalar.
@@ -49,28 +50,29 @@ impl<const BITS: usize> Digits<BITS> {
     }
 }
 
-/// The number of bits in a digit that selects from `Multiples`.
-pub const DIGIT_BITS: usize = 4;
+/// Row `i` holds `i` times each of eight points, for digits of `BITS` bits.
+pub struct Multiples<const BITS: usize>(Rows);
 
-pub type TableDigits = Digits<DIGIT_BITS>;
-
-/// Row `i` holds `i` times each of eight points.
-#[derive(Clone)]
-#[repr(align(32))]
-pub struct Multiples([[Addend; LANE_COUNT]; TableDigits::MAX_MAGNITUDE + 1]);
-
-impl Multiples {
-    pub const IDENTITY: Self = Self([[IDENTITY_ADDEND; LANE_COUNT]; _]);
-
-    /// Overwrites the table, which is too large to be returned by value.
-    pub fn fill<C: Cpu>(&mut self, points: &mut Points<C>) {
+impl<const BITS: usize> Multiples<BITS> {
+    pub fn new<C: Cpu>(cpu: C, points: [&Point; LANE_COUNT]) -> Self {
+        let mut rows = Rows::new(Digits::<BITS>::MAX_MAGNITUDE + 1);
+        let mut points = Points::load(cpu, points);
         let addends = points.compute_addends();
-        addends.store(&mut self.0[1]);
+        rows[0].0.fill(IDENTITY_ADDEND);
+        addends.store(&mut rows[1].0);
         points.double(1);
-        points.compute_addends().store(&mut self.0[2]);
-        for row in &mut self.0[3..] {
+        points.compute_addends().store(&mut rows[2].0);
+        for row in &mut rows[3..] {
             points.add(&addends, 0);
-            points.compute_addends().store(row);
+            points.compute_addends().store(&mut row.0);
+        }
+        Self(rows)
+    }
+
+    /// Reads the whole table in order. If it is cold, that is faster than one miss per look-up.
+    pub fn load_into_cache(&self) {
+        for addend in self.0.iter().flat_map(|row| &row.0) {
+            addend.load_into_cache();
         }
     }
 
@@ -79,11 +81,11 @@ impl Multiples {
     pub fn get_multiple(
         &self,
         point_index: usize,
-        digits: &TableDigits,
+        digits: &Digits<BITS>,
         digit_index: usize,
     ) -> (&Addend, bool) {
         let (magnitude, is_negative) = digits.get_digit(digit_index);
-        (&self.0[magnitude][point_index], is_negative)
+        (&self.0[magnitude].0[point_index], is_negative)
     }
 }
 

@@ -10,15 +10,16 @@ use curve25519_dalek::Scalar;
 
 use super::buckets::sum_with_buckets;
 use super::chain::PointPair;
-use super::multiples::{Accumulator, Multiples, TableDigits};
+use super::multiples::{Accumulator, Digits, Multiples};
 use super::points::{Addend, Addends, IDENTITY, IDENTITY_ADDEND, Point, Points};
+use super::rows::{Row, Rows};
 use crate::curve::MIN_BUCKET_TERM_COUNT;
 use crate::simd::{Cpu, LANE_COUNT};
 
 pub type Term<'a> = (Scalar, &'a Point);
 
 /// For each digit position, least significant first, the sum of the digits times their points.
-pub type PositionSums = Vec<[Addend; LANE_COUNT]>;
+pub type PositionSums = Rows;
 
 /// Up to this many sums, chains of pairs are faster than one chain with a sum in each lane.
 pub const MAX_PAIRED_SUM_COUNT: usize = 4;
@@ -30,40 +31,28 @@ pub fn sum_products<C: Cpu>(cpu: C, term_lists: &[Vec<Term>]) -> Vec<Point> {
     {
         return vec![fold_pair(cpu, &[sum_with_buckets(cpu, terms)])[0]];
     }
-    let mut output = Vec::with_capacity(term_lists.len() + LANE_COUNT);
-    let mut tables = Vec::new();
+    let mut output = Vec::with_capacity(term_lists.len());
     for term_lists in term_lists.chunks(LANE_COUNT) {
-        let sums = sum_with_tables(cpu, term_lists, &mut tables);
+        let sums = sum_with_tables(cpu, term_lists);
         if sums.len() <= MAX_PAIRED_SUM_COUNT {
-            output.extend(sums.chunks(2).flat_map(|pair| fold_pair(cpu, pair)));
+            for pair in sums.chunks(2) {
+                output.extend_from_slice(&fold_pair(cpu, pair)[..pair.len()]);
+            }
         } else {
-            output.extend(fold_lanes(cpu, &sums));
+            output.extend_from_slice(&fold_lanes(cpu, &sums)[..sums.len()]);
         }
     }
-    output.truncate(term_lists.len());
     output
 }
 
-/// Straus's method. `tables` is a buffer.
-fn sum_with_tables<C: Cpu>(
-    cpu: C,
-    term_lists: &[Vec<Term>],
-    tables: &mut Vec<Multiples>,
-) -> Vec<PositionSums> {
+/// Straus's method.
+fn sum_with_tables<C: Cpu>(cpu: C, term_lists: &[Vec<Term>]) -> Vec<PositionSums> {
+    type TableDigits = Digits<4>;
     let mut points = term_lists.iter().flatten().map(|term| term.1);
-    let table_count = term_lists
-        .iter()
-        .map(Vec::len)
-        .sum::<usize>()
-        .div_ceil(LANE_COUNT);
-    tables.reserve(table_count.saturating_sub(tables.len()));
-    tables.resize_with(table_count, || Multiples::IDENTITY);
-    for table in tables.iter_mut() {
-        table.fill(&mut Points::load(
-            cpu,
-            array::from_fn(|_| points.next().unwrap_or(&IDENTITY)),
-        ));
-    }
+    let term_count: usize = term_lists.iter().map(Vec::len).sum();
+    let tables: Vec<_> = (0..term_count.div_ceil(LANE_COUNT))
+        .map(|_| Multiples::new(cpu, array::from_fn(|_| points.next().unwrap_or(&IDENTITY))))
+        .collect();
     let mut point_indices = 0..;
     let sum_list = |terms: &Vec<Term>| {
         let terms: Vec<_> = (terms.iter().zip(&mut point_indices))
@@ -75,7 +64,7 @@ fn sum_with_tables<C: Cpu>(
                 )
             })
             .collect();
-        let mut output = vec![[IDENTITY_ADDEND; LANE_COUNT]; TableDigits::COUNT / LANE_COUNT];
+        let mut output = Rows::new(TableDigits::COUNT / LANE_COUNT);
         for (vector_index, output) in output.iter_mut().enumerate() {
             let mut sums = Accumulator(None);
             for (digits, table, point_index) in &terms {
@@ -85,8 +74,9 @@ fn sum_with_tables<C: Cpu>(
                     });
                 }
             }
-            if let Some(sums) = &sums.0 {
-                sums.compute_addends().store(output);
+            match &sums.0 {
+                Some(sums) => sums.compute_addends().store(&mut output.0),
+                None => *output = Row::IDENTITY,
             }
         }
         output
@@ -103,7 +93,7 @@ fn list_steps<const N: usize>(
     (0..position_count).rev().map(move |position| {
         let is_first = position == position_count - 1;
         let get_addend = |index| match sums.get::<usize>(index) {
-            Some(sums) => &sums.as_flattened()[position],
+            Some(sums) => &sums[position / LANE_COUNT].0[position % LANE_COUNT],
             None => &IDENTITY_ADDEND,
         };
         (

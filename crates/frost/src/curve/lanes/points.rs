@@ -163,8 +163,8 @@ impl<C: Cpu> Points<C> {
         );
     }
 
-    /// Appends the sum of each of the first `group_count` groups of adjacent lanes to `output`.
-    pub fn sum_groups(&mut self, group_count: usize, output: &mut Vec<Point>) {
+    /// Returns the sum of each of the first `group_count` groups of adjacent lanes.
+    pub fn sum_groups(&mut self, group_count: usize) -> impl Iterator<Item = Point> + use<C> {
         let group_size = compute_group_size(group_count);
         let mut addends = [IDENTITY_ADDEND; LANE_COUNT];
         for level in 0..group_size.ilog2() {
@@ -172,12 +172,7 @@ impl<C: Cpu> Points<C> {
             let exchanged = array::from_fn(|lane| &addends[lane ^ 1 << level]);
             self.add(&Addends::load(self.get_cpu(), exchanged), 0);
         }
-        output.extend(
-            self.get_lanes()
-                .iter()
-                .step_by(group_size)
-                .take(group_count),
-        );
+        (self.get_lanes().into_iter().step_by(group_size)).take(group_count)
     }
 }
 
