@@ -60,12 +60,15 @@ impl<R: Role> Chain<R> {
         self.stages.push((None, Box::new(stage)));
     }
 
-    /// Returns whether a stage may act on a message at `now`.
+    /// Returns whether a stage may act on a message at `now`, or remember it for later. The waves'
+    /// equivocator remembers nothing, so it is measured as an honest coordinator until it starts.
     pub(super) fn has_active_stage(&self, now: Time) -> bool {
         self.stages.iter().any(|(entry, _)| {
             entry.as_ref().is_none_or(|entry| {
-                ((self.context.get_time_zero)())
-                    .is_some_and(|zero_ms| now.unix_ms >= zero_ms.saturating_add(entry.start_ms))
+                !matches!(entry.behavior, Behavior::Equivocate(_))
+                    || ((self.context.get_time_zero)()).is_some_and(|zero_ms| {
+                        now.unix_ms >= zero_ms.saturating_add(entry.start_ms)
+                    })
             })
         })
     }
