@@ -348,8 +348,9 @@ mod tests {
 
     #[test]
     fn withheld_packages_of_the_largest_size_block_no_other_group() {
+        // With ten, a set that has all five honest members would allow one retry, by chance.
         let mut simulation =
-            start_cluster_with_withholders(10, |plan| plan.dealer.coordinator_count = 3);
+            start_cluster_with_withholders(11, |plan| plan.dealer.coordinator_count = 3);
         submit_payloads(&mut simulation, "group-0", 6, MAX_PAYLOAD_BYTES);
         run_for(&mut simulation, 6);
         let ids = submit_payloads(&mut simulation, "group-1", 1, MAX_PAYLOAD_BYTES);
@@ -358,7 +359,7 @@ mod tests {
         run_for(&mut simulation, 20);
         // One attempt of each coordinator in each retention time of 10 s, and the other group's.
         let copy_count = simulation.counters.0["coordinator: large frame"];
-        assert!(copy_count <= 100, "{copy_count} copies");
+        assert!(copy_count <= 70, "{copy_count} copies");
     }
 
     /// Returns how many of 20 requests finish within three syncs.
