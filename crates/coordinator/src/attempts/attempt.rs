@@ -38,8 +38,8 @@ pub struct Slot {
     /// The member's latency and timeout for a single request that finds no queue.
     pub latency: Duration,
     pub idle_timeout: Duration,
-    /// `timeout` was shortened, and only the member's other shares extend it.
-    pub is_straggler: bool,
+    /// Set once `timeout` is shortened: the queueing that the other members' shares have shown.
+    pub straggler_allowance: Option<Duration>,
 }
 
 impl Slot {
@@ -52,13 +52,10 @@ impl Slot {
         let margin = signers.get_extended_margin(attempt.class);
         let min_timeout = self.base_timeout + margin;
         let max_timeout = min_timeout + margin * self.preceding_round_count;
-        let (min_timeout, margin) = match self.is_straggler {
-            true => (
-                Duration::ZERO,
-                signers.get_timeout_margin(TrafficClass::Single),
-            ),
-            false => (min_timeout, margin),
-        };
+        let (min_timeout, margin) = (self.straggler_allowance)
+            .map_or((min_timeout, margin), |allowance| {
+                (Duration::ZERO, allowance)
+            });
         share_offset
             .map_or(min_timeout, |offset| {
                 (offset + SILENCE_TIMEOUT + margin).clamp(min_timeout, max_timeout)
@@ -158,12 +155,13 @@ impl Attempt {
         {
             return;
         }
-        let delay = (now - self.sent_at).saturating_sub(self.get_slot(member).latency);
+        let allowance = (now - self.sent_at).saturating_sub(self.get_slot(member).latency);
         for slot in &mut self.slots {
+            let timeout = slot.idle_timeout + allowance;
             if has_member(other_mask & !self.late_mask, slot.member)
-                && (slot.is_straggler || slot.idle_timeout + delay < slot.timeout)
+                && (slot.straggler_allowance.is_some() || timeout < slot.timeout)
             {
-                (slot.timeout, slot.is_straggler) = (slot.idle_timeout + delay, true);
+                (slot.timeout, slot.straggler_allowance) = (timeout, Some(allowance));
             }
         }
     }

@@ -494,7 +494,7 @@ impl Coordinator {
                     .then_some(candidate.silence_class),
                 latency: candidate.latency,
                 idle_timeout: link.latency.reply.get_timeout(idle_margin),
-                is_straggler: false,
+                straggler_allowance: None,
             }
         }));
         assert_eq!(slots.len(), group.get_threshold());

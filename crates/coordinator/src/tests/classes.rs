@@ -86,5 +86,5 @@ fn member_that_pauses_during_a_release_gets_no_time_for_its_queue() {
     network.signers[0].behavior = Behavior::Silent;
     network.wait_until_signed();
     let latency = network.get_max_latency(release);
-    assert!(latency < ms(200), "{latency:?}");
+    assert!(latency < ms(250), "{latency:?}");
 }
