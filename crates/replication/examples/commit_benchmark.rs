@@ -98,6 +98,7 @@ fn build_configs(directory: &Path) -> io::Result<Vec<ReplicaConfig>> {
         header_verifier: None,
         cluster_id: [0; 32],
         witnesses: None,
+        marker_file: None,
         settings: ReplicaSettings::default(),
     };
     Ok((0..3).map(build_config).collect())

@@ -71,6 +71,9 @@ pub struct ReplicaConfig {
     pub cluster_id: [u8; 32],
     /// Without them, a rollback of a majority of the disks is not detected.
     pub witnesses: Option<Arc<dyn Witnesses>>,
+    /// A file that outlasts the process, and does not go back in time with `data_dir`, as one in a tmpfs.
+    /// Without it, a restart waits for dead peers unless a leader lets the replica in.
+    pub marker_file: Option<PathBuf>,
     pub settings: ReplicaSettings,
 }
 

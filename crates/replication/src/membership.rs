@@ -83,6 +83,16 @@ impl Membership {
         (self.find_node_id(key)).is_some_and(|node_id| !self.is_learner(node_id))
     }
 
+    /// Returns whether the matching keys are a majority of each voter set.
+    pub fn has_majority(&self, is_match: impl Fn(&PublicKey) -> bool) -> bool {
+        self.voter_sets.iter().all(|voters| {
+            let peers = voters
+                .iter()
+                .filter_map(|node_id| self.members.get(node_id));
+            2 * peers.filter(|peer| is_match(&peer.public_key)).count() > voters.len()
+        })
+    }
+
     pub fn has_one_voter(&self) -> bool {
         matches!(&self.voter_sets[..], [voters] if voters.len() == 1)
     }

@@ -9,6 +9,7 @@ use crate::Error;
 use crate::applier::Raft;
 use crate::blocking::run_blocking;
 use crate::config::ReplicaConfig;
+use crate::gate::Marker;
 use crate::gate_record::Fences;
 use crate::headers::HeaderExchange;
 use crate::history::{HISTORY_VERSION, History};
@@ -19,13 +20,14 @@ use crate::rpc::{DetailedProbe, LinkIdentity, PeerClient, ProbeResponse, Request
 use crate::storage::Storage;
 
 /// Covers a handshake, two round trips and an fsync.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Tells the peers what this replica's disk holds, and asks them the same.
 pub(crate) struct Prober {
     pub storage: Arc<Storage>,
     pub peers: Arc<PeerTable>,
     pub headers: Arc<HeaderExchange>,
+    pub marker: Arc<Marker>,
     raft: Arc<OnceLock<Raft>>,
     cluster_id: [u8; 32],
     /// With `configured_count`, the position in the list of a cluster whose log has no keys yet.
@@ -42,7 +44,9 @@ impl Prober {
         headers: Arc<HeaderExchange>,
         raft: Arc<OnceLock<Raft>>,
     ) -> Self {
+        let boot_id = rand::random();
         let prober = Self {
+            marker: Marker::open(config, &storage, boot_id),
             storage,
             peers,
             headers,
@@ -50,7 +54,7 @@ impl Prober {
             cluster_id: config.cluster_id,
             configured_index: config.node_index as u32,
             configured_count: config.peers.len() as u32,
-            boot_id: rand::random(),
+            boot_id,
         };
         prober.update_peers();
         prober.publish_link_identity();

@@ -83,6 +83,10 @@ pub(crate) async fn run_tasks(
         Some(probe_periodically(&node.prober, &node.status, &node.raft).await)
     });
     spawn_task(&node, &mut tasks, |node| async move {
+        let reports = (node.prober.marker).report_periodically(&node.prober, &node.failover);
+        reports.await.err().map(Error::from)
+    });
+    spawn_task(&node, &mut tasks, |node| async move {
         node.leader_reports.broadcast_reports().await;
         None
     });

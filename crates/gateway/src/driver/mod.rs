@@ -10,6 +10,7 @@ mod gateway_links;
 mod installed_editions;
 mod leadership;
 mod link_events;
+mod marker_file;
 mod operator;
 mod peer_links;
 mod peers;
@@ -127,6 +128,9 @@ async fn serve(
     let latest = editions.candidate.as_ref().unwrap_or(&editions.running);
     let (mut replica_config, initial_serial) =
         (build_config(latest)?, latest.get_document().serial);
+    replica_config.marker_file = marker_file::locate_marker_file(&config.data_dir, &own_key)
+        .inspect_err(|error| tracing::warn!(%error, "no restart marker; a restart will wait for dead gateways"))
+        .ok();
     if latest.find_former_gateway(&own_key).is_some() {
         tracing::warn!(
             key_file = %config.key_file.display(),

@@ -137,6 +137,7 @@ pub(super) fn build_replica_config(
         signing_key,
         cluster_id: Hash::digest(document.deployment_id.as_bytes()).0,
         witnesses: None,
+        marker_file: None,
         settings: ReplicaSettings {
             // The other half lets pending requests finish after admission has stopped.
             reserved_disk_bytes: config.http.admission.min_free_disk_bytes / 2,

@@ -13,11 +13,16 @@
 //! - **G6.** G1 may omit a replica that an operator has declared lost since this start.
 //! - **G7.** After G1, stay out while a witness holds a checkpoint that the highest log lacks. Without
 //!   a running peer, first wait for the witnesses.
+//! - **G8.** G1 may omit a dead replica if a marker proves that the disk is as the last process left it. So that
+//!   no older marker can, the peers that G1 asks, or a running majority before G5, must see this start.
 
 mod cold_start;
 mod declaration;
 mod history;
 mod legacy_history;
+mod lineage;
+mod marker;
+mod marker_file;
 mod new_entry;
 mod plan;
 mod sweep;
@@ -31,6 +36,8 @@ use std::time::Duration;
 pub(crate) use self::cold_start::ColdStart;
 pub(crate) use self::declaration::Declarations;
 pub(crate) use self::legacy_history::hash_entries;
+pub(crate) use self::lineage::StartReport;
+pub(crate) use self::marker::{LogPosition, Marker};
 use self::new_entry::LeaderMismatch;
 pub(crate) use self::new_entry::commit_empty_entry;
 use self::plan::{RETRY_DELAY, RecoveryPlan};
@@ -83,6 +90,7 @@ impl BootGate {
                 self.prober.update_peers();
                 if let Some(node_id) = self.peers.find_node_id(&self.peers.own_key) {
                     self.storage.set_incomplete(false).await?;
+                    self.prober.marker.pass_gate()?;
                     return Ok((plan.identity, node_id));
                 }
                 self.status.set_gate_state(GateState::WaitingForMembership);
@@ -91,15 +99,20 @@ impl BootGate {
         }
     }
 
-    /// Rules G1, G2 and G7. Waits for as long as a peer does not answer.
+    /// Rules G1, G2, G7 and G8. Waits for as long as a peer does not answer.
     async fn plan_by_sweeps(
         &self,
         leader_mismatch: &LeaderMismatch,
     ) -> Result<RecoveryPlan, Error> {
         let mut previous_state = GateState::Probing;
         loop {
-            let state = match sweep_twice(&self.prober, &self.declarations, &self.cold_start).await
-            {
+            let marker = &self.prober.marker;
+            let result = tokio::select! {
+                biased;
+                () = marker.wait_for_confirmation(), if marker.get_confirming_vouchers().is_none() => continue,
+                result = sweep_twice(&self.prober, &self.declarations, &self.cold_start) => result,
+            };
+            let state = match result {
                 Ok(plan) => return Ok(plan),
                 Err(SweepError::Blocked(state @ GateState::WaitingForPeer { .. })) => {
                     leader_mismatch.lock().clone().unwrap_or(state)

@@ -87,6 +87,7 @@ async fn request_entry(
     *mismatch.lock() =
         (objection.clone()).filter(|state| matches!(state, GateState::PeerMismatch { .. }));
     if objection.is_none()
+        && prober.marker.is_seen_by_majority(prober, membership)
         && let Ok(Response::Committed(log_id)) = client.call(Request::CommitEmptyEntry).await
     {
         return Ok(Some(RecoveryPlan {

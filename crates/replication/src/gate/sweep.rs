@@ -1,4 +1,4 @@
-//! Rules G1 and G2, which need no leader but every replica.
+//! Rules G1 and G2, which need no leader but every replica that G6 or G8 does not excuse.
 
 use std::sync::Arc;
 
@@ -29,9 +29,28 @@ pub(super) async fn sweep_twice(
     declarations: &Declarations,
     cold_start: &ColdStart,
 ) -> Result<RecoveryPlan, SweepError> {
-    let lost_keys = &declarations.list_lost_keys();
-    let first_sweep = Sweep::run(prober, lost_keys).await?;
-    let sweep = Sweep::run(prober, lost_keys).await?;
+    let mut omitted_keys = declarations.list_lost_keys();
+    let vouchers = prober.marker.get_confirming_vouchers();
+    // A peer that is up is still asked, since its history may object.
+    let mut dead_peers = prober.peers.list_clients();
+    dead_peers.retain(|client| {
+        vouchers.is_some_and(|vouchers| !vouchers.contains(&client.public_key))
+            && !client.data.is_connected()
+            && !omitted_keys.contains(&client.public_key)
+    });
+    omitted_keys.extend(dead_peers.iter().map(|client| client.public_key));
+    let first_sweep = Sweep::run(prober, &omitted_keys).await?;
+    let sweep = Sweep::run(prober, &omitted_keys).await?;
+    if let (Some(vouchers), Some(dead_peer)) = (vouchers, dead_peers.first()) {
+        // Otherwise the voters have changed, and a later start may have needed none of the vouchers.
+        let is_in_group = |key: &PublicKey| *key == prober.peers.own_key || vouchers.contains(key);
+        if !(sweep.find_membership()).is_some_and(|membership| membership.has_majority(is_in_group))
+        {
+            return Err(SweepError::Blocked(GateState::WaitingForPeer {
+                peer: dead_peer.name.clone(),
+            }));
+        }
+    }
     let get_boot_id = |probe: &DetailedProbe| probe.summary.boot_id;
     if (first_sweep.iter_probes().map(get_boot_id)).ne(sweep.iter_probes().map(get_boot_id)) {
         return Err(SweepError::Blocked(GateState::Probing));
@@ -52,13 +71,13 @@ pub(super) async fn sweep_twice(
 }
 
 impl Sweep {
-    /// Probes the configured peers, and then the members of the highest log, except `lost_keys`.
-    pub async fn run(prober: &Prober, lost_keys: &[PublicKey]) -> Result<Self, SweepError> {
+    /// Probes the configured peers, and then the members of the highest log, except `omitted_keys`.
+    pub async fn run(prober: &Prober, omitted_keys: &[PublicKey]) -> Result<Self, SweepError> {
         let mut sweep = Self {
             own: prober.probe_self(),
             peers: Vec::new(),
         };
-        let mut visited_keys = [lost_keys, &[prober.peers.own_key]].concat();
+        let mut visited_keys = [omitted_keys, &[prober.peers.own_key]].concat();
         let configured = prober.peers.configured.borrow().peers.clone();
         loop {
             let membership = sweep.find_membership().unwrap_or_default();
@@ -84,6 +103,11 @@ impl Sweep {
                         .storage
                         .gate
                         .is_fenced(&peer.public_key, probe.summary.incarnation)
+                        && (prober
+                            .marker
+                            .inform_peer(&client, probe.summary.boot_id)
+                            .await)
+                            .map_err(|error| SweepError::Fatal(error.into()))?
                         && prober.headers.fetch_headers(&client).await
                         && fetch_report(
                             &prober.peers,

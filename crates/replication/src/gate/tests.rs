@@ -133,6 +133,7 @@ fn build_config(directory: &TempDir, other_peers: &[Peer]) -> ReplicaConfig {
         signing_key: build_key(0),
         cluster_id: [0; 32],
         witnesses: None,
+        marker_file: None,
         settings: ReplicaSettings {
             segment_bytes: 16 << 10,
             ..ReplicaSettings::default()

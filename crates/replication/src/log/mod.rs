@@ -28,6 +28,7 @@ pub(crate) use self::segment::Record;
 use self::writer::Writer;
 use crate::applier::AppliedState;
 use crate::blocking::run_blocking;
+use crate::gate::{LogPosition, Marker};
 use crate::stall_timer::StallTimer;
 use crate::storage::DirectoryLock;
 use crate::types::Entry;
@@ -59,6 +60,7 @@ struct SharedLog {
     directory_lock: Mutex<Option<DirectoryLock>>,
     /// Holds the membership once its entry is purged.
     applied: OnceLock<watch::Receiver<Option<AppliedState>>>,
+    marker: OnceLock<Arc<Marker>>,
 }
 
 #[derive(Clone)]
@@ -80,6 +82,7 @@ impl LogStore {
             flush_timer: StallTimer::default(),
             directory_lock: Mutex::default(),
             applied: OnceLock::new(),
+            marker: OnceLock::new(),
             pool: SegmentPool::new(
                 directory.to_owned(),
                 segment_bytes,
@@ -97,6 +100,11 @@ impl LogStore {
     /// Call it once, before the first write of a running replica.
     pub fn set_applied_state(&self, applied: watch::Receiver<Option<AppliedState>>) {
         assert!(self.0.applied.set(applied).is_ok());
+    }
+
+    /// Each later write updates `marker` before it completes.
+    pub fn set_marker(&self, marker: Arc<Marker>) {
+        assert!(self.0.marker.set(marker).is_ok());
     }
 
     /// Every write must have completed. A drop is not enough: the thread that completed the last
@@ -156,7 +164,10 @@ impl LogStore {
     /// Like `write_records`, for a caller with exclusive use of the log and no runtime.
     pub fn write_records_blocking(&self, records: &[Record]) -> io::Result<()> {
         self.0.update_index(records)?;
-        self.0.persist_records(records).map_err(io::Error::other)
+        let position = LogPosition::from_index(&self.0.index.lock());
+        self.0
+            .persist_records(records, position)
+            .map_err(io::Error::other)
     }
 
     /// Reads the retained entries of `range`, up to the one that reaches `limit_bytes`.
@@ -207,10 +218,12 @@ impl SharedLog {
             queue.entry_bytes = 0;
             let records = std::mem::take(&mut queue.records);
             let callbacks = std::mem::take(&mut queue.callbacks);
+            // The queue's lock keeps later records out of the index.
+            let position = LogPosition::from_index(&self.index.lock());
             drop(queue);
             let result = self
                 .flush_timer
-                .time_operation(|| self.persist_records(&records));
+                .time_operation(|| self.persist_records(&records, position));
             // Newest first, so openraft sees one completion per group. It delays a second
             // completion that follows within a microsecond by a timer tick of 1 ms.
             for callback in callbacks.into_iter().rev() {
@@ -225,13 +238,17 @@ impl SharedLog {
         (retained.or_else(get_applied)).is_some_and(|membership| membership.has_one_voter())
     }
 
-    fn persist_records(&self, records: &[Record]) -> Result<(), String> {
+    /// `position` is that of the log after `records`.
+    fn persist_records(&self, records: &[Record], position: LogPosition) -> Result<(), String> {
         let mut writer = self.writer.lock();
         let open_writer = writer.as_mut().map_err(|message| message.clone())?;
         let result = (open_writer.write_records(records, &self.pool)).and_then(|locations| {
             // With several voters, the boot gate copies a dropped write from a peer.
             if self.has_one_voter() {
                 open_writer.record_durable_end()?;
+            }
+            if let Some(marker) = self.marker.get() {
+                marker.record_position(position)?;
             }
             Ok(locations)
         });

@@ -73,6 +73,7 @@ fn needs_same_incarnation(request: &Request) -> bool {
             | Request::AcceptDeclaration(_)
             | Request::StartIncarnation(_)
             | Request::GetHistories
+            | Request::ReportStart(_)
             | Request::GetRevocations
             | Request::GetHeaders
             | Request::Headers(_)

@@ -9,6 +9,7 @@ use bytes::Bytes;
 
 use crate::applier::AppliedState;
 use crate::error::PrepareError;
+use crate::gate::StartReport;
 use crate::gate_record::{Fences, Record};
 use crate::heartbeat::{Heartbeat, PlacementReport};
 use crate::history::History;
@@ -117,6 +118,8 @@ pub(crate) enum Request {
     ProposeBackfill(CommandBatch),
     /// A notification, from feature version 4, in place of `Heartbeat`.
     PlacementHeartbeat(Heartbeat, PlacementReport),
+    /// Feature version 4. Answered by `StartReport`, also while the boot gate is closed.
+    ReportStart(Box<StartReport>),
 }
 
 /// Unverified.
@@ -214,6 +217,7 @@ pub(crate) enum Response {
     Headers(SignedHeaders),
     Histories(Box<Histories>),
     PinnedBytes(u64),
+    StartReport(Box<StartReport>),
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]

@@ -167,6 +167,9 @@ impl RequestServer {
                     .is_ok();
                 Ok(Response::Histories(histories.into()))
             }
+            Request::ReportStart(report) => Ok(Response::StartReport(
+                self.prober.marker.answer_report(peer_key, *report)?.into(),
+            )),
             Request::Probe => Ok(Response::Probe(self.prober.answer_probe())),
             Request::DetailedProbe(fences) => Ok(Response::DetailedProbe(Box::new(
                 self.prober.answer_detailed_probe(&fences).await?,

@@ -1,6 +1,7 @@
 //! Exhaustive checks of the boot gate's rules, and of the loss that follows from removing each.
 
 mod dead_peer;
+mod marker;
 mod membership;
 mod model;
 mod state;

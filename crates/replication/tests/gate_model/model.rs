@@ -50,6 +50,12 @@ pub enum Action {
         index: usize,
         last: EntryId,
     },
+    /// A restart that opens at once, with any disk that the marker admits.
+    Resume {
+        index: usize,
+        vote: Ballot,
+        last: EntryId,
+    },
     Probe {
         index: usize,
         peer: usize,
@@ -94,6 +100,18 @@ pub enum SkipRule {
     },
 }
 
+/// What a disk must have reached for a start without a sweep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MarkerRule {
+    Never,
+    /// G8.
+    VoteAndLog,
+    Vote,
+    Log,
+    /// The marker has gone back with the disk.
+    AnyDisk,
+}
+
 /// The joining replicas that a sweep may leave out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OmitRule {
@@ -128,6 +146,7 @@ pub struct GateModel<const N: usize> {
     pub copies_log: bool,
     pub join_rule: JoinRule,
     pub skip_rule: SkipRule,
+    pub marker_rule: MarkerRule,
     pub omit_rule: OmitRule,
     pub relay_rule: RelayRule,
     /// A peer with a closed gate does not answer probes.
@@ -160,6 +179,7 @@ impl<const N: usize> GateModel<N> {
             copies_log: true,
             join_rule: JoinRule::Never,
             skip_rule: SkipRule::Never,
+            marker_rule: MarkerRule::Never,
             omit_rule: OmitRule::Nobody,
             relay_rule: RelayRule::Never,
             probes_only_open_peers: false,
@@ -276,6 +296,27 @@ impl<const N: usize> GateModel<N> {
         state
             .contains_entry(source.last, target)
             .then_some(Action::CopyEntry { index, peer })
+    }
+
+    /// The disk may be any older one, however many others are stale.
+    fn list_resumptions(&self, state: &State<N>, index: usize, actions: &mut Vec<Action>) {
+        let mut stopped = *state;
+        Self::stop_replica(&mut stopped, index);
+        let marker = stopped.replicas[index];
+        let (min_vote, min_last) = match self.marker_rule {
+            MarkerRule::Never => return,
+            MarkerRule::VoteAndLog => (marker.vote, marker.last),
+            MarkerRule::Vote => (marker.vote, 0),
+            MarkerRule::Log => (0, marker.last),
+            MarkerRule::AnyDisk => (0, 0),
+        };
+        for last in state
+            .list_created_entries()
+            .filter(|last| *last >= min_last)
+        {
+            let votes = min_vote.max(self.get_ballot(last))..=marker.vote;
+            actions.extend(votes.map(|vote| Action::Resume { index, vote, last }));
+        }
     }
 
     fn restart_replica(&self, state: &mut State<N>, index: usize) {
@@ -429,6 +470,12 @@ impl<const N: usize> GateModel<N> {
                 let replica = &mut state.replicas[index];
                 (replica.vote, replica.last, replica.purged, replica.is_stale) =
                     (self.get_ballot(last), last, 0, true);
+            }
+            Action::Resume { index, vote, last } => {
+                self.restart_replica(state, index);
+                let replica = &mut state.replicas[index];
+                (replica.vote, replica.last, replica.purged) = (vote, last, 0);
+                replica.phase = Phase::Copying { target: 0 };
             }
             Action::Probe { index, peer } => self.probe_peer(state, index, peer),
             Action::CopyEntry { index, .. } => {
@@ -681,6 +728,9 @@ impl<const N: usize> Model for GateModel<N> {
                 && (!self.has_serial_elections || is_between_elections())
             {
                 actions.push(Action::Restart(index));
+                if replica.is_open() {
+                    self.list_resumptions(state, index, actions);
+                }
                 let has_changed = state.memberships[state.committed as usize] == NEW;
                 if may_become_stale && (has_changed || !self.is_stale_only_after_change) {
                     let logs = state

@@ -8,6 +8,7 @@ mod foreign_peers;
 mod forks;
 mod handover;
 mod initialization;
+mod marker;
 mod membership;
 mod service;
 mod stolen_keys;

@@ -199,6 +199,7 @@ pub fn build_configs(directory: &Path, addresses: &[String]) -> Vec<ReplicaConfi
         signing_key: keys[node_index].clone(),
         cluster_id: [7; 32],
         witnesses: None,
+        marker_file: None,
         settings: ReplicaSettings {
             retained_log_bytes: 128 << 10,
             max_log_bytes: 512 << 10,

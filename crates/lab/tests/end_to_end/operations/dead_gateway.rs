@@ -45,6 +45,37 @@ async fn rolling_restart_with_one_of_five_gateways_dead_fails_no_call() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn survivors_crash_and_restart_while_two_of_five_gateways_are_away() {
+    let topology = Topology {
+        gateways: 5,
+        ..Topology::default()
+    };
+    let cluster = TestCluster::start_with(&topology, NodeSettings::new(), json!([])).await;
+    let restart_survivors = async {
+        let leader = cluster.wait_for_leader().await?;
+        let mut names = cluster.list_node_names(NodeRole::Gateway);
+        names.retain(|name| *name != leader);
+        cluster.pause_node(&leader)?;
+        let dead_name = names.remove(0);
+        cluster.kill_node(dead_name)?;
+        for name in &names {
+            let peers = Vec::from_iter(names.iter().filter(|peer| *peer != name).cloned());
+            wait_for_log_line(&cluster, name, &format!("\"{}\"", peers.join(","))).await?;
+        }
+        for restarted_names in [&names[..1], &names[1..], &names[..]] {
+            (restarted_names.iter()).try_for_each(|name| cluster.kill_node(name))?;
+            (restarted_names.iter()).try_for_each(|name| cluster.restart_node(name))?;
+            cluster.sign_release("group-0", 5).await?;
+        }
+        cluster.resume_node(&leader)?;
+        cluster.restart_node(dead_name)?;
+        cluster.wait_until_ready().await
+    };
+    cluster.run_under_load(restart_survivors).await;
+    cluster.check_promises().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn paused_leader_that_was_declared_lost_stops_and_rejoins_empty() {
     let cluster = TestCluster::start(json!([])).await;
     let lose_leader = async {
