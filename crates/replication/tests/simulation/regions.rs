@@ -56,20 +56,32 @@ fn best_survivor_leads_after_two_and_a_half_round_trips_although_the_others_lack
 
 #[test]
 fn leader_follows_the_calls_in_one_transfer_of_two_and_a_half_round_trips() {
-    let (mut cluster, _) = launch_regions(21);
-    let raft_term = cluster.get_status(2).term >> 16;
-    cluster.take_longest_wait(&[0]);
-    submit_calls(&mut cluster, 2, SECOND * 4);
-    let leading_term = cluster.get_status(2).leading_term;
-    assert_eq!(leading_term.map(|term| term >> 16), Some(raft_term + 1));
+    // The longest call depends on where in its cycle the one client is, so the transfer comes at two times.
+    let mut waits = [0, 300].map(|delay_ms| {
+        let (mut cluster, _) = launch_regions(21);
+        cluster.run_for(MILLISECOND * delay_ms);
+        let raft_term = cluster.get_status(2).term >> 16;
+        cluster.take_longest_wait(&[0]);
+        submit_calls(&mut cluster, 2, SECOND * 4);
+        let leading_term = cluster.get_status(2).leading_term;
+        assert_eq!(leading_term.map(|term| term >> 16), Some(raft_term + 1));
+        cluster.take_longest_wait(&[2])
+    });
+    waits.sort();
     // A proposal reaches the old leader after its last entry, and takes a commit at the new one.
-    let wait = cluster.take_longest_wait(&[2]);
-    assert!(wait < MILLISECOND * (30 + 150 + 60) + ROUNDING, "{wait:?}");
+    let limit = MILLISECOND * (30 + 150 + 60) + ROUNDING;
+    // An earlier call may have been waiting at the old leader.
+    assert!(
+        waits[0] < limit && waits[1] < limit + MILLISECOND * 120,
+        "{waits:?}"
+    );
 }
 
 #[test]
 fn stopping_leader_transfers_within_its_region() {
     let (mut cluster, leader) = launch_regions(22);
+    // So that the next call starts with the transfer, whenever the replicas have started.
+    cluster.run_without_clients(SECOND);
     cluster.take_longest_wait(&[0]);
     cluster.stop_node(leader);
     let successor = 5 - leader;
