@@ -1,6 +1,6 @@
 //! Checks requests against their token and the manifest.
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use frostproof_frost::MessageSigner;
 use frostproof_protocol::{
@@ -71,20 +71,21 @@ struct GroupCheck {
 }
 
 impl GroupCheck {
-    fn new(name: &str, token: &TokenRecord, manifest: &Manifest, reader: &StoreReader) -> Self {
-        let group = resolve_group(manifest, reader, name);
-        let id = (name.parse().map_err(|_| create_unknown_group_problem(name))).and_then(|id| {
-            match check_scope(token, &id) {
-                Ok(()) => Ok(id),
-                Err(problem) => Err(group.clone().err().unwrap_or(problem)),
-            }
+    fn new(name: String, token: &TokenRecord, manifest: &Manifest, reader: &StoreReader) -> Self {
+        let group = resolve_group(manifest, reader, &name);
+        let id = (name
+            .parse()
+            .map_err(|_| create_unknown_group_problem(&name)))
+        .and_then(|id| match check_scope(token, &id) {
+            Ok(()) => Ok(id),
+            Err(problem) => Err(group.clone().err().unwrap_or(problem)),
         });
         let unenrolled_mask = match (&id, &group) {
             (Ok(_), Ok(group)) => check_group_ready(manifest, reader, group),
             _ => Ok(0),
         };
         Self {
-            name: name.to_owned(),
+            name,
             id,
             group,
             unenrolled_mask,
@@ -106,10 +107,12 @@ impl Submission {
         let mut last_check: Option<GroupCheck> = None;
         let mut call_id: u64 = rng.random();
         let check_request = |fields: Result<NewRequest, Problem>| {
-            let fields = fields?;
-            last_check.take_if(|check| check.name != fields.group);
-            let check = last_check
-                .get_or_insert_with(|| GroupCheck::new(&fields.group, token, manifest, reader));
+            let mut fields = fields?;
+            // An invalid name can fill the whole body, so it is not copied.
+            let name = mem::take(&mut fields.group);
+            last_check.take_if(|check| check.name != name);
+            let check =
+                last_check.get_or_insert_with(|| GroupCheck::new(name, token, manifest, reader));
             let group_id = check.id.as_ref().map_err(Problem::clone)?;
             let statement_hash = fields.statement.compute_hash();
             let derived_id =

@@ -247,8 +247,9 @@ async fn backfill_beside_the_wave_is_signed_and_counted() {
 #[tokio::test]
 async fn bulk_load_repeats_the_requests_that_get_429() {
     let directory = TestDirectory::create();
+    // Backfill would wait for admission instead.
     let arguments = "run bulk --dir . --groups 1 --signers 15 --gateways 1 --duration-s 0.5 --json - \
-        --set warm_up_s=0 --set load.bulk_window=100 \
+        --set warm_up_s=0 --set load.bulk_window=100 --set load.priority=normal \
         --set settings.gateway.http.admission.max_pending_requests_per_group=80";
     let report = run_json_command(&directory.get_path(), arguments).await;
     assert_eq!(
