@@ -49,10 +49,14 @@ impl ArchiveConfig {
     /// Sends no request, so a store that is down delays no start.
     pub fn create_archive(&self) -> anyhow::Result<Archive> {
         let read_variable = |name: &str| env::var(name).ok().filter(|value| !value.is_empty());
-        Ok(Archive::new(
+        let archive = Archive::new(
             self.create_object_store(read_variable)?,
             self.max_local_bytes,
-        )?)
+        )?;
+        Ok(match self.url.strip_prefix("file://") {
+            Some(directory) => archive.require_directory(directory.into()),
+            None => archive,
+        })
     }
 
     fn create_object_store(
@@ -79,9 +83,11 @@ impl ArchiveConfig {
                         && self.secret_access_key_file.is_none(),
                     "a file:// url takes no endpoint, region or credentials"
                 );
-                Ok(Arc::new(
-                    LocalFileSystem::new_with_prefix(directory)?.with_fsync(true),
-                ))
+                let prefix = object_store::path::Path::parse(directory)?;
+                Ok(Arc::new(PrefixStore::new(
+                    LocalFileSystem::new().with_fsync(true),
+                    prefix,
+                )))
             }
             _ => bail!(
                 "url is {:?}, expected s3://BUCKET/PREFIX or file:///DIRECTORY",

@@ -92,12 +92,13 @@ impl BackupSegments {
         records: &[SegmentRecord],
         verifies_files: bool,
     ) -> io::Result<Vec<SegmentRecord>> {
-        let files = self.0.list_files()?;
         let is_present = |record: &SegmentRecord| {
             let verify_file = || {
                 record.verify_data(&self.0.read_file(record.get_name(), FileKind::Data, None)?)
             };
-            files.contains(&(record.get_name(), FileKind::Data))
+            self.0
+                .has_file(record.get_name(), FileKind::Data)
+                .unwrap_or(false)
                 && (!verifies_files || verify_file().is_ok())
         };
         Ok(records
@@ -136,8 +137,11 @@ impl BackupSegments {
     }
 
     pub fn remove_files_except(&self, names: &HashSet<SegmentName>) -> io::Result<()> {
-        let mut files = self.0.list_files()?;
-        files.retain(|(name, _)| !names.contains(name));
+        let files: Vec<_> = self
+            .0
+            .scan_files()?
+            .filter_ok(|(name, _)| !names.contains(name))
+            .try_collect()?;
         (files.iter()).try_for_each(|(name, kind)| self.0.remove_file(*name, *kind))
     }
 }

@@ -5,6 +5,7 @@ use std::{
     io,
     num::NonZeroUsize,
     ops::Range,
+    path::PathBuf,
     sync::{Arc, Mutex, mpsc},
     time::{Duration, Instant},
 };
@@ -25,6 +26,8 @@ const THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(2).unwrap();
 /// Blocks in every method, for a bounded time. A missing object is an error of kind `NotFound`.
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
+    /// The root of a store in a file system.
+    directory: Option<PathBuf>,
     /// The newest data files stay on the gateway, up to this size.
     pub(super) max_local_bytes: u64,
     /// Until this time calls fail at once, so that those in a queue do not each wait for a timeout.
@@ -42,10 +45,18 @@ impl Archive {
             .build()?;
         Ok(Self {
             store,
+            directory: None,
             max_local_bytes,
             outage_end: Mutex::default(),
             runtime: Some(runtime),
         })
+    }
+
+    /// The store counts as down while `directory` is missing. A write would otherwise create it below an
+    /// empty mount point, and the next mount would hide the only copy.
+    pub fn require_directory(mut self, directory: PathBuf) -> Self {
+        self.directory = Some(directory);
+        self
     }
 
     /// Reads the whole object if `range` is `None`.
@@ -117,13 +128,26 @@ impl Archive {
         }
         let (sender, receiver) = mpsc::channel();
         let runtime = self.runtime.as_ref().expect("the archive is not dropped");
-        let task = runtime.spawn(async move { drop(sender.send(call.await)) });
+        let directory = self.directory.clone();
+        let run_call = async move {
+            if let Some(directory) = directory
+                && let Err(error) = tokio::fs::metadata(&directory).await
+            {
+                return Err(io::Error::other(format!(
+                    "{}: {error}",
+                    directory.display()
+                )));
+            }
+            call.await.map_err(|error| match error {
+                object_store::Error::NotFound { .. } => {
+                    io::Error::new(io::ErrorKind::NotFound, "the object is missing")
+                }
+                error => io::Error::other(error),
+            })
+        };
+        let task = runtime.spawn(async move { drop(sender.send(run_call.await)) });
         match receiver.recv_timeout(timeout) {
-            Ok(Err(object_store::Error::NotFound { .. })) => Err(io::Error::new(
-                io::ErrorKind::NotFound,
-                "the object is missing",
-            )),
-            Ok(result) => result.map_err(io::Error::other),
+            Ok(result) => result,
             Err(_) => {
                 task.abort();
                 *lock_outage_end() = Some(Instant::now() + READ_TIMEOUT);

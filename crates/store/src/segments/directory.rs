@@ -1,7 +1,6 @@
 //! A directory of segment files, of a gateway or of its backups.
 
 use std::{
-    collections::BTreeSet,
     fs::{self, File},
     io::{self, Write},
     ops::Range,
@@ -11,6 +10,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use itertools::Itertools;
 use tempfile::NamedTempFile;
 
 use super::SegmentName;
@@ -91,18 +91,22 @@ impl SegmentDirectory {
         remove_existing_file(&self.get_path(name, kind))
     }
 
-    pub(crate) fn list_files(&self) -> io::Result<BTreeSet<(SegmentName, FileKind)>> {
-        let parse_path = |path: &PathBuf| {
-            let (name, extension) = path.file_name()?.to_str()?.split_once('.')?;
+    /// Returns the files in no order.
+    pub(crate) fn scan_files(
+        &self,
+    ) -> io::Result<impl Iterator<Item = io::Result<(SegmentName, FileKind)>>> {
+        let parse_name = |entry: fs::DirEntry| {
+            let file_name = entry.file_name();
+            let (name, extension) = file_name.to_str()?.split_once('.')?;
             let kind = [FileKind::Data, FileKind::Index]
                 .into_iter()
                 .find(|kind| kind.get_extension() == extension)?;
             Some((name.parse().ok()?, kind))
         };
-        Ok(list_directory(&self.0)?
-            .iter()
-            .filter_map(parse_path)
-            .collect())
+        let entries = fs::exists(&self.0)?
+            .then(|| fs::read_dir(&self.0))
+            .transpose()?;
+        Ok(entries.into_iter().flatten().filter_map_ok(parse_name))
     }
 
     /// Nothing else may write to the directory meanwhile.

@@ -1,7 +1,6 @@
 //! The work on segments that no command needs: removing, archiving, verifying and repairing files.
 
 use std::{
-    collections::HashSet,
     fs, io,
     sync::{Arc, atomic::Ordering},
 };
@@ -152,45 +151,52 @@ impl SegmentMaintenance {
     }
 
     fn maintain_files(&self) -> io::Result<MaintenanceReport> {
-        let segments = &self.segments;
-        // In this order, each record below `recorded_count` is scanned unless it is deleted, and its files are listed.
+        let (segments, tables) = (&self.segments, Transaction::new(&*self.backend));
+        // A record below `recorded_count` has had its files, and is absent only if it is deleted.
         let (recorded_count, pruned_count) = (
             self.read_recorded_count()?,
             self.reader.get_totals().pruned_count,
         );
-        let mut files = segments.directory.list_files()?;
-        let records: Vec<_> =
-            scan_segment_records(&*self.backend, 0..recorded_count).try_collect()?;
-        let mut local_records = Vec::new();
-        for record in &records {
-            let [has_data, has_index] = [FileKind::Data, FileKind::Index]
-                .map(|kind| files.remove(&(record.get_name(), kind)));
-            let mut damaged_files = segments.lock_damaged_files();
-            damaged_files.extend((!has_index).then_some((record.number, FileKind::Index)));
-            damaged_files.extend(
-                (!has_data && segments.archive.is_none())
-                    .then_some((record.number, FileKind::Data)),
-            );
-            local_records.extend(has_data.then_some(record));
-        }
+        let (mut local_count, mut index_count) = (0, 0);
+        let (mut archivable_records, mut unused_files) = (Vec::new(), Vec::new());
         // The others are of closed segments, or of a snapshot that is being received.
-        files.retain(|(name, _)| name.number < recorded_count);
+        for file in
+            (segments.directory.scan_files()?).filter_ok(|(name, _)| name.number < recorded_count)
+        {
+            let (name, kind) = file?;
+            match tables.read_segment_record(name.number)? {
+                Some(record) if record.get_name() == name && kind == FileKind::Index => {
+                    index_count += 1
+                }
+                Some(record) if record.get_name() == name => {
+                    local_count += 1;
+                    archivable_records.extend(segments.archive.is_some().then_some(record));
+                }
+                record => unused_files.push((name, kind, record.is_none())),
+            }
+        }
+        let scan_records = || scan_segment_records(&*self.backend, 0..recorded_count);
+        let record_count = scan_records().process_results(|records| records.count())?;
+        if index_count != record_count || local_count != record_count && segments.archive.is_none()
+        {
+            scan_records().try_for_each(|record| segments.note_missing_files(&record?))?;
+        }
 
         if recorded_count > 0
-            && (!files.is_empty() || pruned_count != segments.terms.get_durable_pruned_count())
+            && (!unused_files.is_empty()
+                || pruned_count != segments.terms.get_durable_pruned_count())
         {
             // Otherwise a crash could bring back the records of removed files.
             self.backend.create_view().persist()?;
             segments.terms.set_durable_pruned_count(pruned_count);
         }
-        let live_numbers: HashSet<_> = records.iter().map(|record| record.number).collect();
         let (own_incarnation, mut archive_error) = (self.reader.lock_recent().incarnation, None);
-        for (name, kind) in files {
+        for (name, kind, is_deleted) in unused_files {
             // The index file stays until the object is gone, so that no crash or outage leaves one behind.
             if let Some(archive) = &segments.archive
                 && kind == FileKind::Index
                 && name.incarnation == own_incarnation
-                && !live_numbers.contains(&name.number)
+                && is_deleted
             {
                 archive_error = archive_error.or_else(|| archive.delete_object(name).err());
                 if archive_error.is_some() {
@@ -201,14 +207,15 @@ impl SegmentMaintenance {
         }
 
         let mut report = MaintenanceReport {
-            local_count: local_records.len(),
-            archived_count: records.len() - local_records.len(),
+            local_count,
+            archived_count: record_count.saturating_sub(local_count),
             backlog_count: 0,
             moved_count: 0,
             archive_error,
         };
         if let Some(archive) = &segments.archive {
-            self.archive_oldest(archive, local_records, &mut report)?;
+            archivable_records.sort_by_key(|record| record.number);
+            self.archive_oldest(archive, archivable_records, &mut report)?;
         }
         Ok(report)
     }
@@ -216,7 +223,7 @@ impl SegmentMaintenance {
     fn archive_oldest(
         &self,
         archive: &Archive,
-        mut records: Vec<&SegmentRecord>,
+        mut records: Vec<SegmentRecord>,
         report: &mut MaintenanceReport,
     ) -> io::Result<()> {
         let segments = &self.segments;
@@ -249,6 +256,16 @@ impl SegmentMaintenance {
 }
 
 impl SegmentStore {
+    fn note_missing_files(&self, record: &SegmentRecord) -> io::Result<()> {
+        let local_data = self.archive.is_none().then_some(FileKind::Data);
+        for kind in local_data.into_iter().chain([FileKind::Index]) {
+            if !self.directory.has_file(record.get_name(), kind)? {
+                self.lock_damaged_files().insert((record.number, kind));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the number from which on `records` fit into the local limit even before compression.
     pub(crate) fn find_first_local_number(&self, records: &[SegmentRecord]) -> u64 {
         let (Some(archive), mut kept_bytes) = (&self.archive, 0) else {

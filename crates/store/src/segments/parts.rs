@@ -49,10 +49,15 @@ impl SegmentStore {
         &self,
         records: &[SegmentRecord],
     ) -> io::Result<Vec<MissingPart>> {
-        let files = self.directory.list_files()?;
-        let missing = (records.iter())
-            .filter(|record| !files.contains(&(record.get_name(), FileKind::Index)))
-            .collect_vec();
+        let mut missing = Vec::new();
+        for record in records {
+            missing.extend(
+                (!self
+                    .directory
+                    .has_file(record.get_name(), FileKind::Index)?)
+                .then_some(record),
+            );
+        }
         let list_objects = |record: &&SegmentRecord| {
             let archive = self.archive.as_ref()?;
             // A listing may take long, so a store that does not respond is detected first.

@@ -163,6 +163,9 @@ async fn run_archive_procedures(
     wait_until_archived(cluster, 2).await?;
 
     set_outage(true)?;
+    cluster.kill_node(GATEWAYS[2])?;
+    cluster.restart_node(GATEWAYS[2])?;
+    cluster.wait_until_ready().await?;
     let oldest_path = format!("requests/{}", signed.id);
     let read_oldest = async || call_gateway(cluster, 2, token, &oldest_path, None).await;
     let submit_oldest = async |payload| {
@@ -193,7 +196,7 @@ async fn run_archive_procedures(
     for (status, problem) in [read, repeated] {
         let detail = problem["detail"].as_str().unwrap_or_default();
         ensure!(
-            status == 503 && detail.contains("segment 0 in the object store"),
+            status == 503 && detail.ends_with("segment 0 in the object store cannot be read now"),
             "{problem}"
         );
     }
