@@ -21,7 +21,8 @@ use tokio::{
 use super::heap;
 use crate::{Job, JobResult};
 
-const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Each thread has a heap, so a pool that outlasted its release would add the next one's peak to them.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct WorkerPools {
     max_thread_count: usize,
