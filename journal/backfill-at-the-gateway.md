@@ -31,7 +31,7 @@ The log is first in, first out, so a live entry waits for the backfill ahead of 
 It now grows while commits take at most an eighth and 10 ms longer than the fastest one.
 
 We first let that fastest duration expire after 10 s, as LEDBAT does, and halved the window to measure it again. In the model of `window.rs` the queue then crept from 10 to 69 ms: the window grew back before the queue had drained.
-Now the base rises only when a commit is late at the minimum window. Halving in each late round trip used 91% of a long link; a quarter passes the test's 91.4%.
+Now the base rises only when a commit is late at the minimum window. Halving the window in each late round trip gave 31.7 MB/s on a modelled link of 35, so it shrinks by a quarter.
 
 Not solved: if a link is slower than the signers and several gateways fill it, one can take another's queue for its base. The limit of 8 MiB bounds that.
 
@@ -64,3 +64,31 @@ Commits take three quarters of the gateways' 2.4 ms per signature at that rate. 
 | 2 ms | 1.71, 1.89, 1.69 | 15.0, 13.2, 13.8 |
 
 A quarter of the gateways' time costs 5 ms of every wait, and is about 3% of a 10-of-15 signature. The wait matters more, so no pause was added.
+
+## Bytes and CPU time
+
+A request and its result took about 835 bytes of log by our count, or 33 MB/s at 40,000/s. A TCP link of 140 ms carries under 30 MB/s with Linux's send buffer of 4 MiB.
+
+| option | verdict |
+| --- | --- |
+| Commands for batches, with shared fields | Not built. Each command would need a second form in the store and the simulator. |
+| Compress the frames | Not built. The leader would compress once for each follower, on the thread that sends the heartbeats. |
+| **LZ4 over a batch's encoded commands** | Kept. We estimate 575 bytes with random payloads, and did not measure it. The three replication threads fell from 13.1 to 8.8 µs per signature, in one pair of runs whose rate also rose from 26,600 to 31,100/s. |
+
+In bulk, the three gateways' HTTP threads took 37.5, 37.3 and 37.8 µs per signature before this entry, and 28.0, 29.3 and 26.1 after it, in alternating runs. About 10 µs of that is the authorization's signature.
+The acceptance by call showed no gain in one run by itself; the rest is vectorized base64, fewer copies and a higher rate. Single calls at 6,000/s fell only from about 157 to 147 µs. Their profile is flat: HTTP/2, axum, the kernel and the allocator.
+
+With all of this release's changes, five gateways in regions 60, 90 and 140 ms apart signed 40,738/s over 16 s, in one run on 32 CPUs with 60,000 requests in flight. The leader's dispatcher took 63% of a core, and its log writes and apply together 55%.
+The lab delays the links in a relay, so that run does not test TCP's buffers.
+
+## Bursts
+
+A probe timed the acknowledgement of a live request every 10 ms. Its median stays at 2 to 3 ms beside batches of 10,000, but the longest in a second with such a batch is 20 to 80 ms.
+We blamed the windows of backfill ahead of it, and let the leader space backfill entries by their measured apply time (`experiments/backfill-apply-pacer`). The probe's p99 was 15, 19 and 21 ms without that, and 18, 17 and 14 ms with it, so it was dropped.
+The profile shows two other causes: first touches of memory as the heaps grow, and the apply that records a segment, which then took 13 to 21 ms.
+
+A scheduler slice of 0.1 ms for the gateways' threads, set from outside, did not shorten the wave's waits in two pairs of runs on 12 CPUs.
+
+A read that needs a barrier took 2.1 ms at the median on one machine, against 0.8 ms for `/healthz`.
+
+**Not solved.** Ninety connections that send 10,000 items without `wait` lowered the rate by 30% on 12 CPUs, which the clients shared; six did not. An item that expires costs about 6 µs, and its client sends it again every 2 s.
