@@ -24,7 +24,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    BoxedStream, EventSink, Link, LinkEvent, LinkOptions,
+    BoxedStream, EventSink, Link, LinkEvent, LinkOptions, LinkVersion,
+    copies::CopyingStream,
     error::LinkError,
     frame::{FrameDecoder, HEARTBEAT},
     handshake::Session,
@@ -186,6 +187,12 @@ impl Connection {
             if self.idle_duration >= self.idle_timeout {
                 return Err(LinkError::IdleTimeout(self.idle_timeout));
             }
+        }
+        if self.link.get_version() >= LinkVersion::V4
+            && let Some(stream) = CopyingStream::downcast(&mut self.stream)
+            && stream.update_copies(&self.tls, self.decoder.take_loss_notice())
+        {
+            self.link.queue_loss_notice();
         }
         match self.poll_write(context) {
             Poll::Ready(Err(error)) => Err(error.into()),

@@ -20,7 +20,8 @@ const BODY_GROWTH_FACTOR: usize = 16;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Kind {
     Frame,
-    /// Has no body, and allows the peer that many more bytes of pieces.
+    /// Has no body, and allows the peer that many more bytes of pieces. From link version 4, a length of 0 is
+    /// a [loss notice](crate::copies::CopyingStream).
     Credit,
     Piece,
     LastPiece,
@@ -74,6 +75,7 @@ pub(crate) struct FrameDecoder {
     body: Vec<u8>,
     pieces: Vec<u8>,
     frames: VecDeque<ReceivedFrame>,
+    has_loss_notice: bool,
 }
 
 impl FrameDecoder {
@@ -87,6 +89,7 @@ impl FrameDecoder {
             body: Vec::new(),
             pieces: Vec::new(),
             frames: VecDeque::new(),
+            has_loss_notice: false,
         }
     }
 
@@ -131,7 +134,10 @@ impl FrameDecoder {
                 });
             }
             Kind::Frame => self.body.reserve_exact(length.min(MAX_PREALLOCATED_BYTES)),
-            Kind::Credit => self.link.receive_credit(mem::take(&mut self.missing_bytes)),
+            Kind::Credit => {
+                self.has_loss_notice |= length == 0;
+                self.link.receive_credit(mem::take(&mut self.missing_bytes));
+            }
             Kind::Piece | Kind::LastPiece => self.link.charge_peer_credit(length)?,
         }
         Ok(())
@@ -157,6 +163,10 @@ impl FrameDecoder {
         };
         let is_bulk = kind == Kind::LastPiece;
         self.frames.push_back(ReceivedFrame { bytes, is_bulk });
+    }
+
+    pub fn take_loss_notice(&mut self) -> bool {
+        mem::take(&mut self.has_loss_notice)
     }
 
     pub fn has_frames(&self) -> bool {

@@ -9,6 +9,7 @@
 
 mod connection;
 mod connection_table;
+mod copies;
 mod dialer;
 mod error;
 mod event_sink;

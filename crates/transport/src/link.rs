@@ -285,6 +285,11 @@ impl Link {
         }
     }
 
+    /// It leaves with the next batch.
+    pub(crate) fn queue_loss_notice(&self) {
+        self.lock_queue().frames.is_loss_notice_due = true;
+    }
+
     pub(crate) fn receive_credit(&self, byte_count: usize) {
         let mut queue = self.lock_queue();
         queue.frames.credit_bytes = queue.frames.credit_bytes.saturating_add(byte_count);

@@ -20,10 +20,11 @@ use crate::{
     Acceptor, BoxedStream, ConnectionPermit, ConnectionTable, Identity, Link, LinkEvent,
     LinkOptions, PeerKey, TaskGuard, TcpAcceptor,
     connection::Connection,
+    copies::CopyingStream,
     error::LinkError,
     get_max_unauthenticated_connections,
     handshake::{self, Session},
-    tcp::{LISTEN_BACKLOG, move_to_current_runtime},
+    tcp::LISTEN_BACKLOG,
 };
 
 /// `accept` fails without blocking while the process has no free file descriptor.
@@ -94,7 +95,7 @@ impl fmt::Debug for ListenerGuard {
     }
 }
 
-/// Listens for TCP connections on `listen`.
+/// Listens for TCP connections on `listen`, and on its UDP port for the copies of lossy links.
 pub async fn spawn_listener(
     identity: Identity,
     listen: SocketAddr,
@@ -102,7 +103,7 @@ pub async fn spawn_listener(
     options: LinkOptions,
     events: impl EventRouter,
 ) -> io::Result<ListenerGuard> {
-    let acceptor = TcpAcceptor::bind(listen)?;
+    let acceptor = TcpAcceptor::bind(listen)?.with_copies()?;
     spawn_listener_with_acceptor(identity, acceptor, is_authorized, options, events)
 }
 
@@ -224,7 +225,7 @@ impl Listener {
             return self.serve_session(session, address, cancellation).await;
         };
         runtime.spawn(async move {
-            session.stream = match move_to_current_runtime(session.stream) {
+            session.stream = match CopyingStream::move_to_current_runtime(session.stream) {
                 Ok(stream) => stream,
                 Err(error) => return self.log_handshake_failure(address, &error.into()),
             };

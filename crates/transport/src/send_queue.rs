@@ -28,6 +28,7 @@ pub(crate) struct SendQueue {
     pub credit_bytes: usize,
     /// Credit that the peer is yet to be told of.
     pub granted_bytes: usize,
+    pub is_loss_notice_due: bool,
 }
 
 impl SendQueue {
@@ -42,6 +43,7 @@ impl SendQueue {
             remaining_body: Bytes::new(),
             credit_bytes,
             granted_bytes: 0,
+            is_loss_notice_due: false,
         }
     }
 
@@ -67,6 +69,8 @@ impl SendQueue {
                 let byte_count = self.remaining_body.len().min(batch_bytes - batch.len());
                 // Unlike `advance`, `split_to` releases the allocation with the last byte.
                 batch.extend_from_slice(&self.remaining_body.split_to(byte_count));
+            } else if mem::take(&mut self.is_loss_notice_due) {
+                batch.extend(encode_header(Kind::Credit, 0));
             } else if self.granted_bytes > 0 {
                 batch.extend(encode_header(
                     Kind::Credit,

@@ -4,9 +4,9 @@
 mod retransmission;
 
 use std::{
-    any::Any,
     io,
     net::{SocketAddr, ToSocketAddrs},
+    sync::Arc,
     time::Duration,
 };
 
@@ -14,6 +14,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::{
+    copies::{CopyListener, CopyingStream, TcpCounters},
     stream::{Acceptor, BoxedStream, Connector, LookupFuture, StreamFuture},
     task::spawn_detached,
 };
@@ -46,7 +47,8 @@ impl Connector for TcpConnector {
     fn connect<'a>(&'a self, address: &'a str) -> StreamFuture<'a> {
         Box::pin(async move {
             let socket_address = resolve_socket_addresses(address).await?[0];
-            Ok(Box::new(connect_tcp_stream(socket_address).await?) as BoxedStream)
+            let stream = connect_tcp_stream(socket_address).await?;
+            Ok(Box::new(CopyingStream::from_dialed(stream)) as BoxedStream)
         })
     }
 }
@@ -79,23 +81,42 @@ async fn connect_tcp_stream(address: SocketAddr) -> io::Result<TcpStream> {
 }
 
 /// The production [`Acceptor`].
-#[derive(Debug)]
-pub struct TcpAcceptor(TcpListener);
+pub struct TcpAcceptor {
+    listener: TcpListener,
+    copies: Option<Arc<CopyListener>>,
+}
 
 impl TcpAcceptor {
     pub fn bind(listen: SocketAddr) -> io::Result<Self> {
-        bind_tcp_listener(listen).map(Self)
+        Ok(Self {
+            listener: bind_tcp_listener(listen)?,
+            copies: None,
+        })
+    }
+
+    /// Also binds the UDP port of the same number, for the copies of lossy links. They only save time, so a
+    /// port that is in use is no error.
+    pub(crate) fn with_copies(mut self) -> io::Result<Self> {
+        let address = self.listener.local_addr()?;
+        match CopyListener::bind(address) {
+            Ok(copies) => self.copies = Some(Arc::new(copies)),
+            Err(error) => {
+                tracing::warn!(%address, %error, "cannot bind the UDP port; packet loss will delay links")
+            }
+        }
+        Ok(self)
     }
 }
 
 impl Acceptor for TcpAcceptor {
     async fn accept(&mut self) -> io::Result<(BoxedStream, SocketAddr)> {
-        let (stream, remote_address) = accept_tcp_stream(&self.0).await?;
+        let (stream, remote_address) = accept_tcp_stream(&self.listener).await?;
+        let stream = CopyingStream::from_accepted(stream, self.copies.clone());
         Ok((Box::new(stream), remote_address))
     }
 
     fn get_local_address(&self) -> io::Result<SocketAddr> {
-        self.0.local_addr()
+        self.listener.local_addr()
     }
 }
 
@@ -116,17 +137,6 @@ pub fn bind_tcp_listener(listen: SocketAddr) -> io::Result<TcpListener> {
 async fn accept_tcp_stream(listener: &TcpListener) -> io::Result<(TcpStream, SocketAddr)> {
     let (stream, remote_address) = listener.accept().await?;
     Ok((configure_stream(stream)?, remote_address))
-}
-
-/// Lets the current runtime poll the socket of `stream`, if it is a TCP stream.
-pub(crate) fn move_to_current_runtime(stream: BoxedStream) -> io::Result<BoxedStream> {
-    if !(&*stream as &dyn Any).is::<TcpStream>() {
-        return Ok(stream);
-    }
-    let stream: Box<TcpStream> = (stream as Box<dyn Any>)
-        .downcast()
-        .expect("the type matches");
-    Ok(Box::new(TcpStream::from_std(stream.into_std()?)?))
 }
 
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
@@ -156,3 +166,25 @@ fn limit_retransmission_backoff(socket: &impl std::os::fd::AsRawFd) {
 
 #[cfg(not(target_os = "linux"))]
 fn limit_retransmission_backoff<T>(_socket: &T) {}
+
+#[cfg(target_os = "linux")]
+pub(crate) fn read_tcp_counters(stream: &TcpStream) -> Option<TcpCounters> {
+    retransmission::read_counters(stream).ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn read_tcp_counters(_stream: &TcpStream) -> Option<TcpCounters> {
+    None
+}
+
+/// At 1% of loss and 80 ms, CUBIC carries about 200 kB/s. BBR does not take random loss for congestion.
+/// A kernel without its module keeps its default.
+#[cfg(target_os = "linux")]
+pub(crate) fn select_loss_tolerant_control(stream: &TcpStream) {
+    if let Err(error) = SockRef::from(stream).set_tcp_congestion(b"bbr") {
+        tracing::debug!(%error, "cannot select BBR");
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn select_loss_tolerant_control(_stream: &TcpStream) {}

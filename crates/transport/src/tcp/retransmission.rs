@@ -1,9 +1,12 @@
-//! Bounds TCP's retransmission backoff, so that a link resumes soon after a partition ends.
+//! Bounds TCP's retransmission backoff, so that a link resumes soon after a partition ends, and
+//! counts the retransmissions.
 //!
 //! The backoff doubles up to 120 s by default, so a link stays silent for up to as long again as
 //! the partition lasted. Linux has `TCP_RTO_MAX_MS` since 6.15; older kernels keep their default.
 
 use std::{io, os::fd::AsRawFd, time::Duration};
+
+use crate::copies::TcpCounters;
 
 /// From `linux/tcp.h`. `socket2`, `rustix` and `libc` do not have it yet.
 const TCP_RTO_MAX_MS: libc::c_int = 44;
@@ -15,7 +18,8 @@ const ROUND_TRIPS_PER_LIMIT: u32 = 4;
 
 /// Uses the round trip of the TCP handshake. Before the handshake, this limits the SYN's backoff.
 pub(super) fn limit_retransmission_timeout(socket: &impl AsRawFd) -> io::Result<()> {
-    let limit = (get_round_trip(socket)? * ROUND_TRIPS_PER_LIMIT).clamp(MIN_LIMIT, MAX_LIMIT);
+    let limit =
+        (read_counters(socket)?.round_trip * ROUND_TRIPS_PER_LIMIT).clamp(MIN_LIMIT, MAX_LIMIT);
     let limit_ms = limit.as_millis() as libc::c_int;
     // SAFETY: the pointer and the length describe `limit_ms`, which outlives the call.
     #[expect(unsafe_code, reason = "no library sets this option")]
@@ -31,9 +35,15 @@ pub(super) fn limit_retransmission_timeout(socket: &impl AsRawFd) -> io::Result<
     check_status(status)
 }
 
-fn get_round_trip(socket: &impl AsRawFd) -> io::Result<Duration> {
+pub(super) fn read_counters(socket: &impl AsRawFd) -> io::Result<TcpCounters> {
     let info: libc::tcp_info = get_option(socket, libc::TCP_INFO)?;
-    Ok(Duration::from_micros(info.tcpi_rtt.into()))
+    Ok(TcpCounters {
+        sent_segments: info.tcpi_data_segs_out,
+        retransmitted_segments: info.tcpi_total_retrans,
+        spurious_segments: info.tcpi_dsack_dups,
+        has_unacknowledged_segments: info.tcpi_unacked > 0,
+        round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+    })
 }
 
 /// Every bit pattern must be a valid `T`.
