@@ -1,5 +1,7 @@
 # Arithmetic of the signing path
 
+[batch-arithmetic.md](batch-arithmetic.md) continues this entry with batches and AVX2.
+
 ## Problem
 
 T4 allows a third of the CPU time of `frost-ed25519`, for all processes together. That library

@@ -12,7 +12,7 @@ Times are a signer's, per round, from the `step_times` example (see [batch-arith
 | hint | bytes | saves, IFMA | saves, AVX2 | verdict |
 | --- | --- | --- | --- | --- |
 | the x of each wire point | 640 | 5 µs | 20 µs | Sent, unless the link is behind. |
-| the sum of the binding points times their factors | 32, and 32 for its x | 5 µs from 128 rounds; nothing below 24 | 17 µs | Always sent. |
+| the sum of the binding points times their factors | 32, and 32 for its x | 5 µs from 128 rounds; nothing below 24 | 20 µs | Always sent. |
 | seven states of the doubling chain | 448 | nothing from five rounds on | | Not built. It helps only a lone round, whose self-check needs a chain anyway, for its own binding term. |
 
 A wrong hint could be a decline. It is instead computed again, so that no result depends on a hint, and there is no new decline to schedule around. A
