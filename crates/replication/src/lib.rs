@@ -62,7 +62,7 @@ mod witnesses;
 
 pub use config::{Header, HeaderVerifier, Peer, ReplicaConfig, ReplicaSettings};
 pub use error::{Error, PrepareError, ProposeError, ReadBarrierError};
-pub use failover::{HandoverPriority, Route};
+pub use failover::Route;
 pub use history::{BeginTerm, History, LogPosition, compute_incarnation_term};
 #[cfg(feature = "bulk-load")]
 pub use import::import_commands;

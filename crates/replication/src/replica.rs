@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::config::LEADER_TIMEOUT;
 use crate::error::{CallError, STOPPED_CAUSE, describe_send_error};
-use crate::failover::{FailoverHandle, HandoverCause, HandoverPriority, Route};
+use crate::failover::{FailoverHandle, HandoverCause, Route};
 use crate::headers::HeaderTable;
 use crate::history::History;
 use crate::membership::PeerList;
@@ -309,10 +309,10 @@ impl Replica {
 
     /// If this replica leads, hands over to the peer at `successor_index`.
     ///
-    /// Ignored if that peer cannot lead, or if the last handover is too recent for `priority`.
-    pub fn request_leadership_transfer(&self, successor_index: usize, priority: HandoverPriority) {
+    /// Ignored if that peer cannot lead, or if the last handover is too recent.
+    pub fn request_leadership_transfer(&self, successor_index: usize) {
         self.failover
-            .request_handover(HandoverCause::Requested(successor_index, priority));
+            .request_handover(HandoverCause::Requested(successor_index));
     }
 
     /// Counts a client's call toward the leader's placement. `client_round_trips` are those that the

@@ -9,7 +9,7 @@ use frostproof_protocol::{
     GatewayEntry, Manifest, PublicKey, SigningKey,
     wire::{GatewayToSigner, TrafficClass, decode_message, encode_message},
 };
-use frostproof_replication::{HandoverPriority, Replica, Status};
+use frostproof_replication::{Replica, Status};
 use frostproof_store::{
     ClusterView, Command, LocalRunningTime, RefusalCode, RequestResult, StoreEvent, StoreReader,
 };
@@ -325,7 +325,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                     "another gateway has an edition, a requester key or a peer that this one lacks; transferring leadership"
                 );
             }
-            replica.request_leadership_transfer(index, HandoverPriority::Urgent);
+            replica.request_leadership_transfer(index);
         }
     }
 

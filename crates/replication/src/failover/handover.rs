@@ -4,29 +4,19 @@ use std::time::Duration;
 
 use crate::types::Ballot;
 
-/// After a handover, requests for another are ignored for this long.
-const MIN_TERM_DURATION: Duration = Duration::from_secs(1);
-/// That time doubles up to this one while handovers keep following each other, and so do not help.
-const MAX_TERM_BACKOFF: Duration = Duration::from_secs(32);
-/// An urgent request waits for this fraction of that time, so at most `MIN_TERM_DURATION`.
-const URGENT_BACKOFF_DIVISOR: u32 =
-    (MAX_TERM_BACKOFF.as_secs() / MIN_TERM_DURATION.as_secs()) as u32;
-
-/// Decides how long after the last handover a requested one may start.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum HandoverPriority {
-    /// The handover would interrupt useful work. It waits for 1 s, and up to 32 s in a series.
-    Normal,
-    /// The leader does no useful work. The handover waits for 31 ms, and up to 1 s in a series.
-    Urgent,
-}
+/// After a handover, requests for another are ignored for a time. That doubles up to this one while
+/// handovers keep following each other, and so do not help.
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+const MAX_DOUBLING_COUNT: u32 = 5;
+/// Handovers that are farther apart form no series.
+const MAX_SERIES_GAP: Duration = Duration::from_mins(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum HandoverCause {
     Shutdown,
     DiskBlocked,
     /// By the application or a membership change, with the successor's node index.
-    Requested(usize, HandoverPriority),
+    Requested(usize),
     /// Requests would wait less under the successor.
     Placement,
 }
@@ -41,22 +31,16 @@ pub(super) struct Handover {
 
 impl Handover {
     pub fn record_handover(&mut self, now: Duration) {
-        let recent = (self.backoff).filter(|(at, _)| now < *at + MAX_TERM_BACKOFF * 2);
-        let duration = recent.map_or(MIN_TERM_DURATION, |(_, duration)| duration * 2);
-        self.backoff = Some((now, duration.min(MAX_TERM_BACKOFF)));
+        let recent = (self.backoff).filter(|(at, _)| now < *at + MAX_SERIES_GAP);
+        let duration = recent.map_or(MAX_BACKOFF / (1 << MAX_DOUBLING_COUNT), |(_, duration)| {
+            duration * 2
+        });
+        self.backoff = Some((now, duration.min(MAX_BACKOFF)));
     }
 
     pub fn is_allowed(&self, now: Duration, cause: HandoverCause) -> bool {
-        match cause {
-            HandoverCause::Shutdown | HandoverCause::DiskBlocked | HandoverCause::Placement => true,
-            HandoverCause::Requested(_, priority) => {
-                let divisor = match priority {
-                    HandoverPriority::Normal => 1,
-                    HandoverPriority::Urgent => URGENT_BACKOFF_DIVISOR,
-                };
-                (self.backoff).is_none_or(|(at, duration)| now >= at + duration / divisor)
-            }
-        }
+        !matches!(cause, HandoverCause::Requested(_))
+            || (self.backoff).is_none_or(|(at, duration)| now >= at + duration)
     }
 
     pub fn record_resignation(&mut self, now: Duration, ballot: Ballot) {

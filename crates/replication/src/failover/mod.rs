@@ -25,4 +25,3 @@ pub(crate) use driver::FailoverDriver;
 pub(crate) use handle::FailoverHandle;
 pub use handle::Route;
 pub(crate) use handover::HandoverCause;
-pub use handover::HandoverPriority;

@@ -548,7 +548,7 @@ impl ClusterMonitor {
 
     fn select_successor(&self, cause: HandoverCause) -> Option<usize> {
         let target = match cause {
-            HandoverCause::Requested(target, _) => target,
+            HandoverCause::Requested(target) => target,
             HandoverCause::Placement => self.placement.get_successor()?,
             HandoverCause::Shutdown | HandoverCause::DiskBlocked => {
                 let is_best = self.create_best_filter(|index| index != self.node_index);

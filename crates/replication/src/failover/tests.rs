@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::handover::HandoverCause;
-use super::handover::HandoverPriority::{Normal, Urgent};
 use super::monitor::{Action, ClusterMonitor, LocalState};
 use super::storage_monitor::{StorageMonitor, StorageSample};
 use crate::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat, PlacementReport, ReplicaState};
@@ -276,19 +275,6 @@ fn known_issue_leader_with_late_ticks_notices_no_loss() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stalled group waits for the backoff")]
-fn known_issue_stalled_group_waits_for_the_backoff_of_earlier_handovers() {
-    let mut leader = Leader::start();
-    (0..6).for_each(|_| leader.monitor.handle_succession(leader.now, 0));
-    assert_eq!(leader.run_for(SECOND * 10), None);
-    (leader.monitor).request_handover(HandoverCause::Requested(1, Normal));
-    assert!(
-        leader.run_tick(1).is_some(),
-        "known issue: a stalled group waits for the backoff"
-    );
-}
-
-#[test]
 fn slow_leader_hands_over_to_the_fastest_follower() {
     let mut leader = Leader::start();
     leader.follower_delays_us = [8000, 2000];
@@ -363,14 +349,11 @@ fn successor_that_is_slow_from_the_start_keeps_the_leadership() {
 
 #[test]
 fn requests_are_ignored_for_longer_after_each_handover_of_a_series() {
-    for (handover_count, interval, priority, expected_ms) in [
-        (1, SECOND, Normal, 1000),
-        (3, SECOND, Normal, 4000),
-        (9, SECOND, Normal, 32_000),
-        (3, SECOND * 70, Normal, 1000),
-        (1, SECOND, Urgent, 40),
-        (4, SECOND, Urgent, 250),
-        (9, SECOND, Urgent, 1000),
+    for (handover_count, interval, expected_ms) in [
+        (1, SECOND, 40),
+        (4, SECOND, 250),
+        (9, SECOND, 1000),
+        (3, SECOND * 70, 40),
     ] {
         let mut leader = Leader::start();
         for _ in 0..handover_count {
@@ -379,9 +362,7 @@ fn requests_are_ignored_for_longer_after_each_handover_of_a_series() {
         }
         let started_at = leader.now;
         while leader.run_tick(1).is_none() {
-            leader
-                .monitor
-                .request_handover(HandoverCause::Requested(1, priority));
+            leader.monitor.request_handover(HandoverCause::Requested(1));
         }
         assert_eq!((leader.now - started_at).as_millis(), expected_ms);
     }

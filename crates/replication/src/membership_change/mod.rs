@@ -19,7 +19,7 @@ use self::planner::{Observation, Step};
 pub(crate) use self::preparation::{MAX_QUEUED_PREPARATIONS, PreparationCall, Preparations};
 use crate::applier::Raft;
 use crate::config::Peer;
-use crate::failover::{FailoverHandle, HandoverCause, HandoverPriority};
+use crate::failover::{FailoverHandle, HandoverCause};
 use crate::history::History;
 use crate::membership::{Membership, PeerList, RaftMembership};
 use crate::probe::Prober;
@@ -235,7 +235,7 @@ impl<'a> MembershipDriver<'a> {
         let next = match &step {
             Step::SetMembers(next) | Step::Append(next) => next,
             Step::TransferLeadership(successor) => {
-                let cause = HandoverCause::Requested(*successor as usize, HandoverPriority::Urgent);
+                let cause = HandoverCause::Requested(*successor as usize);
                 self.failover.request_handover(cause);
                 return false;
             }

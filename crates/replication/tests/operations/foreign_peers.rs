@@ -1,6 +1,6 @@
 //! Peers that must count for nothing: those of another incarnation or history, and revoked keys.
 
-use frostproof_replication::{Error, GateState, HandoverPriority};
+use frostproof_replication::{Error, GateState};
 
 use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::dead_peer::expect_declaration;
@@ -157,8 +157,7 @@ async fn declaration_that_accepts_a_loss_reuses_no_term_of_the_lost_replica() {
         let (leader, _) = cluster.wait_for_leader().await;
         let term = cluster.get_status(leader).term;
         wait_until("a later term", || {
-            (cluster.get_replica(leader))
-                .request_leadership_transfer(2 - leader, HandoverPriority::Urgent);
+            (cluster.get_replica(leader)).request_leadership_transfer(2 - leader);
             cluster.get_status(2).term > term
         })
         .await;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use frostproof_replication::{Error, GateState, HandoverPriority, StateMachine};
+use frostproof_replication::{Error, GateState, StateMachine};
 use tokio_util::sync::CancellationToken;
 
 use crate::cluster::{Cluster, PartitionConnector, limit_duration, wait_until};
@@ -88,7 +88,7 @@ async fn transfer_leadership(
         for index in 0..cluster.configs.len() {
             cluster
                 .get_replica(index)
-                .request_leadership_transfer(successor, HandoverPriority::Normal);
+                .request_leadership_transfer(successor);
         }
         is_done(cluster)
     })
@@ -523,8 +523,7 @@ async fn replaced_voter_learns_of_a_revoked_leader_from_one_that_stays() {
     // A gateway hands over to a follower with a later edition.
     let cluster = &deployment.cluster;
     wait_until("a leader with the later list", || {
-        (cluster.get_replica(followers[1]))
-            .request_leadership_transfer(staying, HandoverPriority::Normal);
+        (cluster.get_replica(followers[1])).request_leadership_transfer(staying);
         cluster.get_status(staying).leading_term.is_some()
     })
     .await;

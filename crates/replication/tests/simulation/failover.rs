@@ -4,7 +4,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use frostproof_replication::HandoverPriority::{Normal, Urgent};
 
 use crate::cluster::{API_TIMEOUT, Cluster};
 
@@ -307,18 +306,16 @@ fn leader_reads_follower_reports_and_hands_over_on_request() {
         [(successor, report)]
     );
 
-    // The first target is unreachable, and the third and fifth requests are over the rate limit.
-    for (source, target, priority, expected) in [
-        (leader, followers[1], Normal, leader),
-        (leader, successor, Normal, successor),
-        (successor, leader, Normal, successor),
-        (successor, leader, Normal, leader),
-        (leader, successor, Normal, leader),
-        (leader, successor, Urgent, successor),
+    // The first target is unreachable, and the second request comes from a follower.
+    for (source, target, expected) in [
+        (leader, followers[1], leader),
+        (successor, followers[2], leader),
+        (leader, successor, successor),
+        (successor, leader, leader),
     ] {
         cluster
             .get_replica(source)
-            .request_leadership_transfer(target, priority);
+            .request_leadership_transfer(target);
         cluster.run_for(Duration::from_millis(600));
         assert_eq!(cluster.wait_for_leader().0, expected);
     }
