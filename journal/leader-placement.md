@@ -40,3 +40,30 @@ The hold after a transfer now applies only if some replica was slow at that time
 | Five heartbeats in a row count as a step in the round trip. The percentile of a second needed 33. | The degraded leader transfers after 0.41 s, from 0.84. |
 | A gateway that has had no call needs no read barrier for its first. After a failover, all calls go to such gateways. | The first attempts start about 150 ms sooner. |
 | `/readyz` succeeds during a planned transfer. Clients had left for a gateway 90 ms away. | Measured only together with the last: a stopping leader added 320 to 410 ms, from 320 to 550. |
+| Look-ups no longer wait for each other's read barriers, and clients take the nearest leaderless survivor. Every repeated call had paid up to two barriers of 280 ms. | Measured together: a lost region adds 946 ms, from 1,226. |
+| A waiting call is hedged off a gateway whose link to the leader has degraded. | Measured only with the last, and with the coordinators' pings after a gateway's silence: 1,220 ms, from 1,367. |
+| A stopping leader transfers before its API stops, and stays until the delayed calls are complete. | It adds 160 and 280 ms in regions, from 320 and 410. In one site it added under 30 before. |
+
+Each figure is from one run.
+
+## Result
+
+The whole `region-wave`, once for each program, with 30 to 45 signers at 200 to 300 requests/s. 0.3.0's figures are those of the [full-size run](where-the-time-goes.md#regions-and-bulk-on-030), since the small one was starved of CPU.
+
+| ms | p50 above the floor | p99 above it | added wait | for new clients |
+| --- | --- | --- | --- | --- |
+| outside the faults | 13, from 169 | 40, from 430 | | |
+| degraded | 16, from 53 | 82, from 609 | 1,240, from 1,924 | 897, from 1,048 |
+| lost | 14, from 260 | 211, from 513 | 960, from 2,211 | 1,021, from 1,267 |
+| split | 17, from 123 | 105, from 222 | 259, from 403 | 160, from 303 |
+
+Without cheaters and paused signers, the p99 during a lost or degraded region was 13 to 24 ms above the floor.
+
+**The degraded region still misses 1 s.** The successor leads after 830 ms, and a signature and its commit need 250 more. Two causes add about 150 ms each. The successor's coordinator was idle, so its first
+sets include the members whose links have degraded. And some answers come 130 ms later than the rest, probably through the degraded gateway or the further barrier that a repeated call passes after its commit.
+
+## A mistake
+
+On [separate machines](three-regions-on-separate-machines.md) the leader moved nine times in five minutes between two neighbors, and always rated itself 60 ms worse. The likely cause, from the logged waits: its load congested the link to the nearest region,
+so a link that is 30 ms longer completed its quorum, and that link's round trip counted as distance. A leader's distance now follows its shortest links, congested or not. A load that comes and goes also released the hold each time,
+so small peaks may now last. A model of that congestion moved the leader 9 times in 90 s before and once after. The run on separate machines was not repeated.

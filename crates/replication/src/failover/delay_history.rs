@@ -21,6 +21,9 @@ const MAX_PEAK_DURATION: Duration = Duration::from_secs(5);
 /// If the successor of a slow leader is slow as well, the load is the cause and transfers only add to
 /// it. So it has a fault only after it has been fast for `MAX_PEAK_DURATION`, or after this long.
 const MAX_HOLD_DURATION: Duration = Duration::from_mins(5);
+/// For `MAX_HOLD_DURATION` after such a transfer, a peak of up to this size may last for any time:
+/// a load that comes and goes would otherwise move the leader each time.
+const MAX_LASTING_EXCESS: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct DelayHistory {
@@ -30,6 +33,7 @@ pub(super) struct DelayHistory {
     slow_since: Option<Duration>,
     /// Set after a slow leader's transfer.
     hold: Option<Hold>,
+    allows_lasting_peaks_until: Duration,
 }
 
 struct Hold {
@@ -39,6 +43,7 @@ struct Hold {
 
 impl DelayHistory {
     pub fn start_hold(&mut self, now: Duration) {
+        self.allows_lasting_peaks_until = now + MAX_HOLD_DURATION;
         self.hold = Some(Hold {
             started_at: now,
             last_slow_at: now,
@@ -77,9 +82,10 @@ impl DelayHistory {
     pub fn is_load(&self, now: Duration, max_excess: Duration) -> bool {
         let past_periods = self.periods.iter().skip(IGNORED_PERIOD_COUNT);
         let past_peak = past_periods.map(|(_, peak)| *peak).max();
+        let may_last = now < self.allows_lasting_peaks_until && self.excess <= MAX_LASTING_EXCESS;
         self.hold.is_some()
             || self.excess <= max_excess
                 && past_peak.is_none_or(|peak| self.excess <= peak * PEAK_MULTIPLIER)
-                && (self.slow_since).is_none_or(|since| now < since + MAX_PEAK_DURATION)
+                && (self.slow_since).is_none_or(|since| may_last || now < since + MAX_PEAK_DURATION)
     }
 }

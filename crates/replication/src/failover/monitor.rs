@@ -181,10 +181,16 @@ impl ClusterMonitor {
             .or_else(|| self.select_quorum_link(local, false));
         self.delay = (link.zip(self.storage.get_delay()))
             .map(|((network_delay, _), storage_delay)| network_delay + storage_delay);
-        self.placement_report.quorum_round_trip_us =
-            link.map_or(0, |(_, round_trip)| convert_to_us(round_trip));
+        // If the leader's load congests a link, a longer one completes its quorum. That is queueing too.
+        let round_trip = match local.is_leader {
+            true => self.compute_quorum_round_trip(local, PeerMonitor::get_base_round_trip),
+            false => link.map(|(_, round_trip)| round_trip),
+        };
+        self.placement_report.quorum_round_trip_us = round_trip.map_or(0, convert_to_us);
         self.lowest_delay = self.lowest_delay.into_iter().chain(self.delay).min();
-        self.quorum_round_trip = self.compute_quorum_round_trip(local).unwrap_or_default();
+        self.quorum_round_trip = self
+            .compute_quorum_round_trip(local, PeerMonitor::get_min_round_trip)
+            .unwrap_or_default();
         (self.outlier).record_delay(now, self.delay, &self.list_peer_delays());
         self.update_placement(now, local);
     }
@@ -332,10 +338,14 @@ impl ClusterMonitor {
     }
 
     /// Returns the round trip to the nearest quorum, without queueing, loss or storage.
-    fn compute_quorum_round_trip(&self, local: &LocalState) -> Option<Duration> {
+    fn compute_quorum_round_trip(
+        &self,
+        local: &LocalState,
+        get_round_trip: fn(&PeerMonitor) -> Duration,
+    ) -> Option<Duration> {
         let round_trips = (self.peers.iter())
             .filter(|(_, peer)| peer.is_reachable())
-            .map(|(index, peer)| (*index, peer.get_min_round_trip()));
+            .map(|(index, peer)| (*index, get_round_trip(peer)));
         self.select_quorum_delay(local, &round_trips.collect())
     }
 

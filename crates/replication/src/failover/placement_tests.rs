@@ -42,6 +42,8 @@ struct Cluster {
     fault: Option<(usize, Option<u32>)>,
     /// The leader's links queue for this long.
     load_delay_ms: u32,
+    /// The same for its link to region 2 alone.
+    congestion_delay_ms: u32,
     leader_index: usize,
     transfer_count: usize,
     /// The replicas that have started an election.
@@ -78,6 +80,7 @@ impl Cluster {
             calls_per_tick: 2.0,
             fault: None,
             load_delay_ms: 0,
+            congestion_delay_ms: 0,
             leader_index,
             transfer_count: 0,
             candidates: Vec::new(),
@@ -202,6 +205,7 @@ impl Cluster {
             let mut delay = MILLISECOND * link_ms / 2 + MILLISECOND.mul_f64(self.rng.random());
             if index == self.leader_index {
                 delay += MILLISECOND * self.load_delay_ms;
+                delay += MILLISECOND * self.congestion_delay_ms * u32::from(peer == 2);
             }
             let inbox = &mut self.replicas[peer].inboxes[index];
             let previous_at = inbox
@@ -340,6 +344,21 @@ fn standing_queue_that_follows_the_leader_is_no_distance() {
         assert!(cluster.transfer_count <= 1, "{round_trips_ms:?}");
         assert_eq!(cluster.compute_excess_ms(), 0);
     }
+}
+
+#[test]
+fn recurring_congestion_of_the_nearest_link_moves_the_leader_once() {
+    let mut cluster = Cluster::start_reference();
+    for _ in 0..6 {
+        for (delay_ms, duration) in [(45, SECOND * 8), (0, SECOND * 7)] {
+            cluster.congestion_delay_ms = delay_ms;
+            cluster.run_for(duration);
+        }
+    }
+    assert_eq!(
+        (cluster.transfer_count, cluster.get_leader_region()),
+        (1, 1)
+    );
 }
 
 #[test]
