@@ -33,9 +33,10 @@ pub(super) struct BulkLoad {
     pub release_count: usize,
 }
 
-/// One live request, from its dispatch to the commit of its result.
+/// One live request.
 pub(super) struct LiveSample {
     pub sent_at: Duration,
+    pub latency: Duration,
     /// The least earlier latency of its group at its coordinator.
     pub min_latency: Option<Duration>,
 }
@@ -166,7 +167,7 @@ impl BackfillWindow {
 
     pub(super) fn record_live_result(&mut self, now: Duration, sample: LiveSample, load: BulkLoad) {
         self.live_calls.unanswered_since = None;
-        let latency = now - sample.sent_at;
+        let latency = sample.latency;
         let min_latency = sample.min_latency.unwrap_or(latency).min(latency);
         // One slow group moves the mean little.
         self.live_latency = match self.live_latency.is_zero() {

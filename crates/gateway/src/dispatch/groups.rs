@@ -75,7 +75,7 @@ pub(super) struct GroupState {
 pub(super) struct Share {
     /// Their bytes are only those of large requests.
     pub loads: ByClass<Load>,
-    /// The least time from the dispatch of a single request to the commit of its result.
+    /// The least latency of a single request, with both of its commits.
     min_latency: Option<Duration>,
     pub last_sent_at: Option<Duration>,
     /// The coordinator has failed a request that it tried at or after this time (S3).

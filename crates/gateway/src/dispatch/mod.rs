@@ -36,7 +36,7 @@ use frostproof_store::Request;
 
 pub use self::groups::StalledGroup;
 use self::{
-    backfill_window::{BackfillWindow, LiveSample},
+    backfill_window::BackfillWindow,
     coordinators::{CoordinatorIndex, Coordinators},
     deadlines::Deadlines,
     groups::{GroupIndex, Groups},
@@ -44,6 +44,7 @@ use self::{
     queues::{ByClass, Queues},
     refusals::Refusals,
     request::{DispatchState, PendingRequest, Stage},
+    results::CommittingSample,
     shared_timers::{SharedTimerIndex, SharedTimers},
     signature_checks::SignatureChecks,
     terms::get_terms,
@@ -93,8 +94,8 @@ pub(crate) struct Dispatcher {
     request_counts: ByClass<usize>,
     queues: Queues,
     backfill_window: BackfillWindow,
-    /// The signed single requests whose commit ends a measurement for `backfill_window`, with their dispatch times.
-    committing_samples: HashMap<RequestId, (GroupIndex, CoordinatorIndex, Duration)>,
+    /// The signed single requests whose commit ends a measurement for `backfill_window`.
+    committing_samples: HashMap<RequestId, CommittingSample>,
     hedges: Hedges,
     timers: Timers<Timer>,
     shared_timers: SharedTimers,
@@ -153,21 +154,8 @@ impl Dispatcher {
 
     /// Called when an outcome of the request is committed, whoever proposed it.
     pub(crate) fn handle_finished(&mut self, context: &mut Context, id: RequestId) {
-        if let Some((group_index, index, sent_at)) = self.committing_samples.remove(&id) {
-            let (now, share) = (
-                context.now.monotonic,
-                self.groups[group_index].get_share_mut(index),
-            );
-            let sample = LiveSample {
-                sent_at,
-                min_latency: share.record_latency(now - sent_at),
-            };
-            (self.backfill_window).record_live_result(
-                now,
-                sample,
-                self.coordinators.get_bulk_load(),
-            );
-            self.queues.record_new_credit();
+        if let Some(sample) = self.committing_samples.remove(&id) {
+            self.finish_sample(context.now.monotonic, sample);
         }
         self.refusals.remove_refusal(&id);
         self.remove_request(context, id, None);

@@ -1,6 +1,6 @@
 //! Handles what coordinators answer.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use frostproof_frost::SignatureVerifier;
 use frostproof_protocol::{
@@ -11,9 +11,19 @@ use frostproof_store::{Command, RequestResult};
 
 use super::{
     CoordinatorIndex, DispatchState, Dispatcher, SignatureCheck, SignatureVerdict, Timer,
-    groups::compute_transfer_time, signature_checks::Answer, terms::get_terms,
+    backfill_window::LiveSample,
+    groups::{GroupIndex, compute_transfer_time},
+    signature_checks::Answer,
+    terms::get_terms,
 };
 use crate::{Output, context::Context};
+
+pub(super) struct CommittingSample {
+    group_index: GroupIndex,
+    coordinator_index: CoordinatorIndex,
+    sent_at: Duration,
+    proposed_at: Duration,
+}
 
 impl Dispatcher {
     pub(crate) fn handle_signatures(
@@ -125,7 +135,13 @@ impl Dispatcher {
                 self.rate_coordinator(context, id, index, is_late);
             }
             if is_sampled && class == TrafficClass::Single {
-                (self.committing_samples).insert(id, (group_index, index, timed_from));
+                let sample = CommittingSample {
+                    group_index,
+                    coordinator_index: index,
+                    sent_at: timed_from,
+                    proposed_at: now,
+                };
+                self.committing_samples.insert(id, sample);
             }
         }
         let duration_ms =
@@ -158,6 +174,19 @@ impl Dispatcher {
             attempts: answer.result.attempts,
         };
         context.create_finish_command(key.sequence, id, result)
+    }
+
+    pub(super) fn finish_sample(&mut self, now: Duration, sample: CommittingSample) {
+        // The result's commit also stands for the request's, which another gateway may have timed.
+        let latency = (now - sample.sent_at) + (now - sample.proposed_at);
+        let share = self.groups[sample.group_index].get_share_mut(sample.coordinator_index);
+        let sample = LiveSample {
+            sent_at: sample.sent_at,
+            latency,
+            min_latency: share.record_latency(latency),
+        };
+        (self.backfill_window).record_live_result(now, sample, self.coordinators.get_bulk_load());
+        self.queues.record_new_credit();
     }
 
     /// The coordinator lacks members. It keeps the request if those of `unavailable_mask`, which are
