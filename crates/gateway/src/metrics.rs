@@ -22,6 +22,7 @@ pub struct Metrics {
     pub share_verifications: Counter,
     pub rejected_submissions: Counter,
     pub refused_requests: Counter,
+    pub backfill_window_requests: Gauge,
     pub signing_duration: SigningDuration,
     pub running_time_seconds: Gauge<f64, AtomicU64>,
     pub clock_offset_seconds: Gauge<f64, AtomicU64>,
@@ -93,6 +94,11 @@ impl Metrics {
             "frostproof_gateway_signing_duration_seconds",
             "Time from a request's acceptance to its verified signature",
             metrics.signing_duration.0.clone(),
+        );
+        registry.register(
+            "frostproof_gateway_backfill_window_requests",
+            "The limit of backfill in flight, when this gateway last dispatched any",
+            metrics.backfill_window_requests.clone(),
         );
         registry.register(
             "frostproof_gateway_running_time_seconds",

@@ -6,8 +6,6 @@
 
 use std::time::Duration;
 
-use frostproof_flow::LatencyEstimator;
-
 use super::{FULL_TIMEOUT, MAX_BATCH_SIZE, MIN_MARGIN, TURN_SIZE, coordinators::TotalWindow};
 
 /// Backfill may always have this many requests in flight, so that it ends.
@@ -25,6 +23,7 @@ const PACING_GAIN: f64 = 1.25;
 /// The relative change of the window when the delay is off its target by the target's own length.
 const DECREASE_GAIN: f64 = 0.125;
 const INCREASE_GAIN: f64 = 0.0625;
+const MAX_INCREASE_GAIN: f64 = 0.5;
 
 /// The requests in flight.
 #[derive(Clone, Copy)]
@@ -36,9 +35,32 @@ pub(super) struct BulkLoad {
 /// One live request.
 pub(super) struct LiveSample {
     pub sent_at: Duration,
+    /// Includes both commits.
     pub latency: Duration,
+    /// From the dispatch to the result.
+    pub signing_time: Duration,
     /// The least earlier latency of its group at its coordinator.
     pub min_latency: Option<Duration>,
+}
+
+#[derive(Default)]
+struct MovingMean {
+    mean: Duration,
+    sample_count: u32,
+}
+
+impl MovingMean {
+    const WINDOW: u32 = 32;
+
+    /// One slow group or one stall moves the mean little.
+    fn record(&mut self, sample: Duration) {
+        self.sample_count = (self.sample_count + 1).min(Self::WINDOW);
+        let sample = match self.sample_count {
+            1 => sample,
+            _ => sample.min(4 * self.mean.max(MIN_MARGIN)),
+        };
+        self.mean = (self.mean * (self.sample_count - 1) + sample) / self.sample_count;
+    }
 }
 
 pub(super) struct BackfillWindow {
@@ -47,9 +69,13 @@ pub(super) struct BackfillWindow {
     /// Applies always. More would only queue at the signers.
     pub total_window: TotalWindow,
     /// The queueing delay that live requests have without backfill.
-    unloaded_delay: LatencyEstimator,
-    /// The mean of the live requests' latencies without queueing. Zero before the first.
-    live_latency: Duration,
+    unloaded_delay: MovingMean,
+    /// The queueing delay with or without backfill.
+    mean_delay: MovingMean,
+    previous_delay: Duration,
+    /// The mean of the live requests' latencies without queueing, and of the part that signing takes.
+    live_latency: MovingMean,
+    signing_time: MovingMean,
     /// The queueing delays of the live requests that were dispatched since `updated_at`.
     delays: Vec<Duration>,
     updated_at: Duration,
@@ -77,8 +103,11 @@ impl Default for BackfillWindow {
         Self {
             request_count: MIN_BACKFILL_COUNT,
             total_window: TotalWindow::default(),
-            unloaded_delay: LatencyEstimator::with_latency(Duration::ZERO),
-            live_latency: Duration::ZERO,
+            unloaded_delay: MovingMean::default(),
+            mean_delay: MovingMean::default(),
+            previous_delay: Duration::ZERO,
+            live_latency: MovingMean::default(),
+            signing_time: MovingMean::default(),
             delays: Vec::new(),
             updated_at: Duration::ZERO,
             was_unloaded: false,
@@ -155,7 +184,7 @@ impl BackfillWindow {
     pub(super) fn record_batch(&mut self, now: Duration, request_count: usize) {
         if self.has_live_traffic(now) {
             let fraction = request_count as f64 / self.request_count as f64;
-            let interval = self.live_latency.mul_f64(fraction / PACING_GAIN);
+            let interval = self.signing_time.mean.mul_f64(fraction / PACING_GAIN);
             // The timer's lateness does not lower the rate.
             self.next_batch_at = self
                 .next_batch_at
@@ -169,11 +198,9 @@ impl BackfillWindow {
         self.live_calls.unanswered_since = None;
         let latency = sample.latency;
         let min_latency = sample.min_latency.unwrap_or(latency).min(latency);
-        // One slow group moves the mean little.
-        self.live_latency = match self.live_latency.is_zero() {
-            true => min_latency,
-            false => (31 * self.live_latency + min_latency.min(4 * self.live_latency)) / 32,
-        };
+        self.live_latency.record(min_latency);
+        self.signing_time
+            .record(sample.signing_time.min(min_latency));
         if sample.sent_at < self.updated_at {
             return;
         }
@@ -186,21 +213,44 @@ impl BackfillWindow {
         }
     }
 
+    /// The gain rises with the time since the last decrease, as in H-TCP.
+    fn get_increase_gain(&self) -> f64 {
+        (f64::from(self.increase_count) * INCREASE_GAIN).min(MAX_INCREASE_GAIN)
+    }
+
+    /// Returns the unused part of the target delay, which is negative above it.
+    fn measure_off_target(&mut self, is_unloaded: bool) -> f64 {
+        // Slow groups, retries and jitter do not move the median.
+        self.delays.sort_unstable();
+        let Some(&delay) = self.delays.get(self.delays.len() / 2) else {
+            return 1.0;
+        };
+        let previous_delay = std::mem::replace(&mut self.previous_delay, delay);
+        // The baseline is a mean. A minimum would count all noise as caused by backfill.
+        self.mean_delay.record(delay);
+        if is_unloaded {
+            self.unloaded_delay.record(delay);
+            if self.was_limiting {
+                // The smallest window has not ended this delay, so it has another cause.
+                self.unloaded_delay.mean = self.unloaded_delay.mean.max(delay.min(previous_delay));
+            }
+            self.mean_delay.mean = self.mean_delay.mean.max(self.unloaded_delay.mean);
+        }
+        self.unloaded_delay.mean = self.unloaded_delay.mean.min(self.mean_delay.mean);
+        let baseline = self.unloaded_delay.mean;
+        let target = ((self.live_latency.mean + baseline) / TARGET_DIVISOR).max(MIN_MARGIN);
+        // One stall of some machine only stops the growth, unless fast growth may have caused it.
+        let delay = match self.get_increase_gain() < MAX_INCREASE_GAIN {
+            true => delay.min(previous_delay.max(baseline + target)),
+            false => delay,
+        };
+        1.0 - (delay.saturating_sub(baseline)).div_duration_f64(target)
+    }
+
     fn update_request_count(&mut self, now: Duration, load: BulkLoad) {
         let is_unloaded = load.backfill_count < MIN_BACKFILL_COUNT + TURN_SIZE;
         let was_unloaded = std::mem::replace(&mut self.was_unloaded, is_unloaded);
-        // The upper quartile, which a few slow groups and retries do not move.
-        self.delays.sort_unstable();
-        let delay = self.delays.get(3 * self.delays.len() / 4).copied();
-        if let Some(delay) = delay
-            && (is_unloaded && was_unloaded || delay < self.unloaded_delay.get_latency())
-        {
-            self.unloaded_delay.record(delay);
-        }
-        let added_delay =
-            (delay.unwrap_or_default()).saturating_sub(self.unloaded_delay.get_latency());
-        let target = (self.live_latency / TARGET_DIVISOR).max(MIN_MARGIN);
-        let off_target = 1.0 - added_delay.div_duration_f64(target);
+        let off_target = self.measure_off_target(is_unloaded && was_unloaded);
         let window = self.request_count as f64;
         let next_window = if off_target < 0.0 {
             // At the minimum, the delay says nothing about the capacity for backfill.
@@ -216,9 +266,9 @@ impl BackfillWindow {
             self.increase_count = u32::MAX;
             window * 0.875
         } else if self.was_limiting && load.backfill_count <= 2 * self.request_count {
-            // The gain rises with the time since the last decrease, as in H-TCP.
             self.increase_count = self.increase_count.saturating_add(1);
-            window * (1.0 + off_target * (f64::from(self.increase_count) * INCREASE_GAIN).min(0.5))
+            // A queue that is just forming shows only a part of its delay.
+            window * (1.0 + off_target.powi(2) * self.get_increase_gain())
         } else {
             window
         };

@@ -121,7 +121,10 @@ impl Dispatcher {
             }
         }
         if class == TrafficClass::Backfill {
-            (self.backfill_window).record_batch(context.now.monotonic, sent_count);
+            let now = context.now.monotonic;
+            self.backfill_window.record_batch(now, sent_count);
+            let request_count = self.backfill_window.get_request_count(now);
+            (context.metrics.backfill_window_requests).set(request_count as i64);
         }
         sent_count > 0
     }

@@ -183,6 +183,7 @@ impl Dispatcher {
         let sample = LiveSample {
             sent_at: sample.sent_at,
             latency,
+            signing_time: sample.proposed_at - sample.sent_at,
             min_latency: share.record_latency(latency),
         };
         (self.backfill_window).record_live_result(now, sample, self.coordinators.get_bulk_load());

@@ -106,6 +106,8 @@ struct SharedSigners {
     /// For each group, its round trip, or `None` if it never answers.
     round_trips_ms: HashMap<Hash, Option<u64>>,
     groups: Vec<String>,
+    /// Delays that do not depend on the load: up to this much for each result, and as much again for all.
+    noise_ms: u64,
     busy_until: Duration,
     results: BTreeMap<(Duration, RequestId), (PublicKey, Dispatch)>,
     pending_backfill_count: usize,
@@ -135,6 +137,7 @@ impl SharedSigners {
                 .collect(),
             harness,
             groups,
+            noise_ms: 0,
             busy_until: Duration::ZERO,
             results: BTreeMap::new(),
             pending_backfill_count: 0,
@@ -163,7 +166,10 @@ impl SharedSigners {
                 let delay = self.busy_until.saturating_sub(harness.elapsed);
                 self.busy_until = harness.elapsed + delay + Duration::from_secs(1) / CAPACITY_PER_S;
                 delays.extend((dispatch.1.priority == Priority::Normal).then_some(delay));
-                let due_at = self.busy_until + Duration::from_millis(round_trip_ms);
+                let period_hash = Hash::digest(&(harness.elapsed.as_millis() / 700).to_le_bytes());
+                let noise = u64::from(period_hash.0[0]) + u64::from(dispatch.1.request_id.0[0]);
+                let due_at = self.busy_until
+                    + Duration::from_millis(round_trip_ms + noise * self.noise_ms / 256);
                 self.results
                     .insert((due_at, dispatch.1.request_id), dispatch);
             }
@@ -210,11 +216,11 @@ fn backfill_takes_the_spare_capacity_and_adds_little_to_the_live_latency() {
 #[test]
 fn groups_at_different_round_trips_do_not_count_as_queueing() {
     let mut signers = SharedSigners::new(&[20, 200, 80]);
-    signers.run(3000, true);
+    signers.run(4200, true);
     let figures = signers.run(3000, true);
     // The smallest window gives a third. Batches of fast groups arrive in bursts, which costs some capacity.
     assert!(
-        figures.spare_fraction > 0.66 && figures.live_delay.as_millis() < 25,
+        figures.spare_fraction > 0.75 && figures.live_delay.as_millis() <= 200 / 4,
         "{figures:?}"
     );
 }
@@ -227,6 +233,19 @@ fn backfill_alone_uses_all_the_capacity_and_yields_once_live_requests_arrive() {
     assert!(figures.spare_fraction > 0.99, "{figures:?}");
     signers.run(2000, true);
     signers.assert_sharing(80);
+}
+
+#[test]
+fn delays_that_backfill_does_not_cause_do_not_stop_it() {
+    let mut signers = SharedSigners::new(&[90]);
+    (signers.noise_ms, signers.harness.commit_delay) = (40, Duration::from_millis(60));
+    signers.run(6000, true);
+    let figures = signers.run(8000, true);
+    // A quarter of the longest wait without backfill.
+    assert!(
+        figures.spare_fraction >= 0.85 && figures.live_delay.as_millis() <= (90 + 120 + 80) / 4,
+        "{figures:?}"
+    );
 }
 
 #[test]
