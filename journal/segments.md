@@ -86,3 +86,6 @@ of links rests on the calculation in `snapshot_parts.rs`.
 
 A rewrite at the start would need a second copy and hours of downtime. A command that moves 256 requests is deterministic, and survives a crash like any other. The leader rests three times as long as each
 commit took, which also counts the network, so the move is slow over long links. Subtracting the fastest commit would not see a disk that is always slow.
+
+A store of 0.3.0 with 300,000 requests moved in 49 s under light load, with four gateways killed on the way, and sampled pages and look-ups were the same before and after. `state/` grew from 237 to at most 382 MiB.
+The value log frees whole files of 64 MiB, which should explain that and bound it, but no larger store was moved to its end.

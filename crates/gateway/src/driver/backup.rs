@@ -49,6 +49,12 @@ pub struct RepairReport {
     pub lost_numbers: Vec<u64>,
 }
 
+/// Each thread that writes holds it, so that no file appears after the staging directory's removal.
+struct Target {
+    segments: BackupSegments,
+    staging: StagingDirectory,
+}
+
 /// A snapshot stream in a temporary file.
 struct State {
     file: NamedTempFile,
@@ -87,14 +93,15 @@ pub async fn write_backup_with(
         }
     };
     let staging = StagingDirectory::create_in(&directory)?;
-    let segments = Arc::new(BackupSegments::open(if is_incremental {
+    let segments = BackupSegments::open(if is_incremental {
         &directory
     } else {
         staging.get_path()
-    })?);
+    })?;
+    let target = Arc::new(Target { segments, staging });
     let client = connect_to_gateway(config).await?;
     let (state, copied_count, lost_count) =
-        copy_state_and_segments(&client, &staging, &segments, options).await?;
+        copy_state_and_segments(&client, &target, options).await?;
     let path = match is_incremental {
         true => directory.join(format!("{}.{EXTENSION}", format_time(get_unix_ms())?)),
         false => output_path.to_owned(),
@@ -106,6 +113,7 @@ pub async fn write_backup_with(
         caller: Arc::downgrade(&caller),
     };
     let finish_backup = move || {
+        let Target { segments, staging } = &*target;
         let (index, summary) =
             BackupFile::restore_state(&mut file, &staging.get_path().join("trial"))
                 .context("the trial restore failed")?;
@@ -123,7 +131,7 @@ pub async fn write_backup_with(
         state.file.as_file().sync_all()?;
         state.file.persist_noclobber(&path)?;
         File::open(&directory)?.sync_all()?;
-        if is_incremental && let Err(error) = remove_unused_segments(&directory, &segments) {
+        if is_incremental && let Err(error) = remove_unused_segments(&directory, segments) {
             frostproof_node::eprintln!("Removed no segments that earlier backups used: {error:#}");
         }
         Ok(BackupReport {
@@ -181,26 +189,21 @@ pub async fn repair_segments(
 /// copied, so one counts as lost only if a later state still has it.
 async fn copy_state_and_segments(
     client: &OperatorClient,
-    staging: &StagingDirectory,
-    segments: &Arc<BackupSegments>,
+    target: &Arc<Target>,
     options: BackupOptions,
 ) -> anyhow::Result<(State, usize, usize)> {
     let (mut copied_count, mut failed_names) = (0, HashSet::new());
     loop {
-        let state = copy_state(client, staging).await?;
-        let missing = segments.list_missing(&state.records, options.verifies_all_segments)?;
+        let state = copy_state(client, &target.staging).await?;
+        let missing = target
+            .segments
+            .list_missing(&state.records, options.verifies_all_segments)?;
         copied_count += missing.len();
         let failed: Vec<_> = stream::iter(missing)
             .map(|record| async {
                 let key = record.build_data_key();
-                let is_copied = copy_file(
-                    client,
-                    segments,
-                    &record,
-                    key,
-                    BackupSegments::add_data_file,
-                )
-                .await?;
+                let is_copied =
+                    copy_file(client, target, &record, key, BackupSegments::add_data_file).await?;
                 anyhow::Ok((!is_copied).then_some(record))
             })
             .buffer_unordered(SEGMENTS_IN_FLIGHT)
@@ -215,14 +218,8 @@ async fn copy_state_and_segments(
             let key = record.build_index_key();
             ensure!(
                 options.skips_lost_segments
-                    && copy_file(
-                        client,
-                        segments,
-                        record,
-                        key,
-                        BackupSegments::add_index_file
-                    )
-                    .await?,
+                    && copy_file(client, target, record, key, BackupSegments::add_index_file)
+                        .await?,
                 "the gateway cannot supply segment {}, and its log names the cause: check its object store, use another \
                  gateway, run `frostproof gateway repair`, or pass --skip-lost-segments",
                 record.get_name().number
@@ -254,7 +251,7 @@ async fn copy_state(client: &OperatorClient, staging: &StagingDirectory) -> anyh
 /// Returns false if the gateway has no intact file.
 async fn copy_file(
     client: &OperatorClient,
-    segments: &Arc<BackupSegments>,
+    target: &Arc<Target>,
     record: &SegmentRecord,
     key: Bytes,
     add_file: fn(&BackupSegments, &SegmentRecord, &Bytes) -> io::Result<()>,
@@ -262,8 +259,8 @@ async fn copy_file(
     let Some(file) = client.read_value(key).await? else {
         return Ok(false);
     };
-    let (segments, record) = (segments.clone(), record.clone());
-    match spawn_blocking(move || add_file(&segments, &record, &file)).await? {
+    let (target, record) = (target.clone(), record.clone());
+    match spawn_blocking(move || add_file(&target.segments, &record, &file)).await? {
         Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(false),
         result => Ok(result.map(|()| true)?),
     }
