@@ -176,19 +176,26 @@ impl Blame {
         let case = self.cases.get_mut(&key).expect("a timer belongs to a case");
         if case.send_count == 0 && has_sent_case && !std::mem::replace(&mut case.was_deferred, true)
         {
-            return self.send_timers.set(key, now + MIN_RESEND_INTERVAL);
+            let is_delayed =
+                (self.iter_member_cases(key.accused)).any(|(_, case)| case.is_awaiting_objections);
+            let delay = if is_delayed {
+                SAVE_DELAY
+            } else {
+                MIN_RESEND_INTERVAL
+            };
+            return self.send_timers.set(key, now + delay);
         }
         case.send_count = case.send_count.saturating_add(1);
         self.due_cases
             .push_back(key.accused.descriptor_hash, key, case.get_cost());
     }
 
-    pub(super) fn release_deferred_cases(&mut self, now: Duration, accused: MemberKey) {
+    pub(super) fn release_deferred_cases(&mut self, deadline: Duration, accused: MemberKey) {
         let deferred = self
             .iter_member_cases(accused)
             .filter(|(_, case)| case.was_deferred && case.send_count == 0);
         for key in Vec::from_iter(deferred.map(|(key, _)| *key)) {
-            self.send_timers.set(key, now);
+            self.send_timers.advance(key, deadline);
         }
     }
 
@@ -397,6 +404,8 @@ impl Blame {
         {
             // P4: coordinators omit the accused for as long, however late the case was sent.
             context.send_to_all_coordinators(&case.create_announcement());
+            // The round of another case may have no silent member.
+            self.release_deferred_cases(context.now.monotonic + SAVE_DELAY, key.accused);
             self.await_objections(context, key);
         }
     }

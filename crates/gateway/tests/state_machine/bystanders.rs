@@ -219,3 +219,22 @@ fn round_id_that_fits_two_large_groups_waits_for_all_members() {
     open_case(&mut harness, &round, 62);
     assert_exclusion_at_timeout(&mut harness);
 }
+
+#[test]
+fn case_that_awaits_a_silent_member_lets_another_coordinators_case_exclude() {
+    let mut harness = Harness::new();
+    let [round, mut other_round] = [0, 1].map(|counter| create_round(&harness, b"m", counter));
+    let key = derive_node_key("coordinator-1");
+    other_round.package.round_id.coordinator_key = get_public_key(&key);
+    let header = RoundHeader {
+        round_id: other_round.package.round_id,
+        package_hash: other_round.package.compute_hash(),
+    };
+    other_round.header = Signed::sign(header, &key);
+    open_case(&mut harness, &round, 8);
+    let proof = other_round.create_invalid_proof(0);
+    submit_transcript(&mut harness, &other_round, &proof);
+    harness.advance_clock(100);
+    send_accusations(&mut harness, &other_round, &proof, 1..15);
+    assert_eq!(get_exclusion_count(&harness), 1);
+}
