@@ -43,3 +43,6 @@ With real processes of a development build:
 | --- | --- | --- |
 | First name server down: a restarted signer and gateway are ready after | never, for the gateway | 0.1 and 0.6 s |
 | All name servers silent: SIGTERM | up to 52 s | 0.1 s |
+
+With all name servers silent and two of five gateways dead, releases of 100 files were signed for 90 s. In three runs none took over 5 s. In two others, which shared four CPUs with other tests,
+one or two releases took 7 to 9 s. That was not traced.
