@@ -62,6 +62,10 @@ Without cheaters and paused signers, the p99 during a lost or degraded region wa
 **The degraded region still misses 1 s.** The successor leads after 830 ms, and a signature and its commit need 250 more. Two causes add about 150 ms each. The successor's coordinator was idle, so its first
 sets include the members whose links have degraded. And some answers come 130 ms later than the rest, probably through the degraded gateway or the further barrier that a repeated call passes after its commit.
 
+Three other layouts, one fault each. With clients in all regions, a lost region added 934 ms and a split 313. With round trips of 200, 180 and 40 ms and the clients in the distant region, **a lost region added 1,302 ms:**
+the election, the first commit and the result's commit each take 180, and the winner transferred once more, 1.2 s later. The leader's return added 488. There the leader also stayed 20 ms from the best region,
+since the sampling error of R was estimated from the clients' distance. It is now bounded by the round trip between the two gateways.
+
 ## A mistake
 
 On [separate machines](three-regions-on-separate-machines.md) the leader moved nine times in five minutes between two neighbors, and always rated itself 60 ms worse. The likely cause, from the logged waits: its load congested the link to the nearest region,

@@ -56,9 +56,11 @@ impl ClientDelay {
         Duration::from_secs_f64(self.sum_s / self.call_count.max(1.0))
     }
 
-    /// About two standard errors of the mean.
-    pub fn get_uncertainty(self) -> Duration {
-        (self.get_mean()).mul_f64(2.0 / self.call_count.max(1.0).sqrt())
+    /// Returns about two standard errors of the difference from the mean of a replica that is
+    /// `round_trip` away. No call's difference exceeds that round trip.
+    pub fn compute_uncertainty(self, other: Self, round_trip: Duration) -> Duration {
+        let deviation = (self.get_mean() + other.get_mean()).min(round_trip);
+        deviation.mul_f64(2.0 / self.call_count.min(other.call_count).max(1.0).sqrt())
     }
 }
 

@@ -280,6 +280,8 @@ impl ClusterMonitor {
                 let signing_delay_us = (report.signing_delay_us).filter(|_| has_signing_delays);
                 candidate.can_lead &= signing_delay_us.is_some() == has_signing_delays;
                 candidate.is_stable = report.is_stable;
+                candidate.round_trip = (self.peers.get(&index))
+                    .map_or(Duration::ZERO, PeerMonitor::get_min_round_trip);
                 candidate.client_delay = self.client_delays.get_delay(index);
                 candidate.queueing = candidate.queueing.saturating_sub(round_trip);
                 candidate.distance = round_trip * 2

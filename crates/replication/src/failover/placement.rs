@@ -21,6 +21,8 @@ pub(super) struct Candidate {
     pub can_lead: bool,
     pub is_stable: bool,
     pub client_delay: ClientDelay,
+    /// From the replica that compares the candidates.
+    pub round_trip: Duration,
     /// Two round trips to its majority and one signing round, plus what the operator prefers others by.
     pub distance: Duration,
     /// Of one commit.
@@ -144,7 +146,7 @@ fn select_better_follower(
             false => follower.get_min_wait().max(leader.get_min_wait()) + MIN_GAIN,
         };
         let uncertainty =
-            leader.client_delay.get_uncertainty() + follower.client_delay.get_uncertainty();
+            (leader.client_delay).compute_uncertainty(follower.client_delay, follower.round_trip);
         let wait = min_wait + queueing * 2;
         (wait + uncertainty.max(MIN_GAIN) < leader.get_wait()).then_some((wait, follower.index))
     });

@@ -274,6 +274,14 @@ fn leader_moves_to_the_least_wait_within_six_seconds_and_stays() {
 }
 
 #[test]
+fn leader_moves_to_the_nearer_of_two_regions_that_are_both_far_from_the_clients() {
+    let mut cluster = Cluster::new(5, [200, 180, 40], 1);
+    cluster.client_regions = vec![0];
+    cluster.run_for(SECOND * 8);
+    assert_eq!(cluster.get_leader_region(), 2);
+}
+
+#[test]
 fn lost_region_is_replaced_by_the_best_survivor_in_one_election() {
     for seed in 100..116 {
         let mut cluster = Cluster::draw(seed);
