@@ -23,6 +23,9 @@ const PACING_GAIN: f64 = 1.25;
 /// The relative change of the window when the delay is off its target by the target's own length.
 const DECREASE_GAIN: f64 = 0.125;
 const INCREASE_GAIN: f64 = 0.0625;
+/// While the baseline is high, the window is halved once in this many updates, which shows whether
+/// backfill has become the cause of that delay. LEDBAT++ slows down periodically for the same reason.
+const SLOWDOWN_PERIOD: u32 = 24;
 const MAX_INCREASE_GAIN: f64 = 0.5;
 
 /// The requests in flight.
@@ -73,8 +76,11 @@ pub(super) struct BackfillWindow {
     /// The queueing delay with or without backfill.
     mean_delay: MovingMean,
     previous_delay: Duration,
-    /// The mean of the live requests' latencies without queueing, and of the part that signing takes.
+    /// The updates in a row at which `unloaded_delay` has exceeded the target.
+    high_baseline_count: u32,
+    /// The mean of the live requests' latencies without queueing.
     live_latency: MovingMean,
+    /// The round trip over which a window is spread.
     signing_time: MovingMean,
     /// The queueing delays of the live requests that were dispatched since `updated_at`.
     delays: Vec<Duration>,
@@ -106,6 +112,7 @@ impl Default for BackfillWindow {
             unloaded_delay: MovingMean::default(),
             mean_delay: MovingMean::default(),
             previous_delay: Duration::ZERO,
+            high_baseline_count: 0,
             live_latency: MovingMean::default(),
             signing_time: MovingMean::default(),
             delays: Vec::new(),
@@ -199,8 +206,7 @@ impl BackfillWindow {
         let latency = sample.latency;
         let min_latency = sample.min_latency.unwrap_or(latency).min(latency);
         self.live_latency.record(min_latency);
-        self.signing_time
-            .record(sample.signing_time.min(min_latency));
+        self.signing_time.record(sample.signing_time);
         if sample.sent_at < self.updated_at {
             return;
         }
@@ -223,6 +229,7 @@ impl BackfillWindow {
         // Slow groups, retries and jitter do not move the median.
         self.delays.sort_unstable();
         let Some(&delay) = self.delays.get(self.delays.len() / 2) else {
+            self.high_baseline_count %= SLOWDOWN_PERIOD;
             return 1.0;
         };
         let previous_delay = std::mem::replace(&mut self.previous_delay, delay);
@@ -237,8 +244,21 @@ impl BackfillWindow {
             self.mean_delay.mean = self.mean_delay.mean.max(self.unloaded_delay.mean);
         }
         self.unloaded_delay.mean = self.unloaded_delay.mean.min(self.mean_delay.mean);
+        let target =
+            ((self.live_latency.mean + self.unloaded_delay.mean) / TARGET_DIVISOR).max(MIN_MARGIN);
+        // A cause of delay has passed. Backfill would otherwise take its place before the mean follows.
+        let recent_delay = match self.high_baseline_count {
+            SLOWDOWN_PERIOD => delay,
+            _ => delay.max(previous_delay),
+        };
+        if recent_delay + target < self.unloaded_delay.mean {
+            self.unloaded_delay.mean = recent_delay;
+        }
         let baseline = self.unloaded_delay.mean;
-        let target = ((self.live_latency.mean + baseline) / TARGET_DIVISOR).max(MIN_MARGIN);
+        self.high_baseline_count = match baseline > target {
+            true => self.high_baseline_count % SLOWDOWN_PERIOD + 1,
+            false => 0,
+        };
         // One stall of some machine only stops the growth, unless fast growth may have caused it.
         let delay = match self.get_increase_gain() < MAX_INCREASE_GAIN {
             true => delay.min(previous_delay.max(baseline + target)),
@@ -250,9 +270,18 @@ impl BackfillWindow {
     fn update_request_count(&mut self, now: Duration, load: BulkLoad) {
         let is_unloaded = load.backfill_count < MIN_BACKFILL_COUNT + TURN_SIZE;
         let was_unloaded = std::mem::replace(&mut self.was_unloaded, is_unloaded);
+        let slowdown_baseline =
+            (self.high_baseline_count == SLOWDOWN_PERIOD).then_some(self.unloaded_delay.mean);
         let off_target = self.measure_off_target(is_unloaded && was_unloaded);
         let window = self.request_count as f64;
-        let next_window = if off_target < 0.0 {
+        let next_window = if self.high_baseline_count == SLOWDOWN_PERIOD {
+            window / 2.0
+        } else if slowdown_baseline
+            .is_some_and(|baseline| baseline < self.unloaded_delay.mean + MIN_MARGIN)
+        {
+            self.increase_count = 0;
+            window * 2.0
+        } else if off_target < 0.0 {
             // At the minimum, the delay says nothing about the capacity for backfill.
             self.increase_count = u32::MAX * u32::from(self.request_count == MIN_BACKFILL_COUNT);
             let next_window = window * (1.0 + off_target * DECREASE_GAIN).max(0.5);

@@ -273,3 +273,14 @@ fn lasting_rise_of_all_round_trips_does_not_stop_backfill() {
     signers.run(3000, true);
     signers.assert_sharing(140);
 }
+
+#[test]
+fn passing_rise_of_all_round_trips_leaves_no_allowance_for_queueing() {
+    let mut signers = SharedSigners::new(&[80]);
+    signers.run(3000, true);
+    (signers.round_trips_ms.values_mut().flatten()).for_each(|time_ms| *time_ms += 120);
+    signers.run(2500, true);
+    (signers.round_trips_ms.values_mut().flatten()).for_each(|time_ms| *time_ms -= 120);
+    signers.run(12_000, true);
+    signers.assert_sharing(80);
+}

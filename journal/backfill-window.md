@@ -1,0 +1,53 @@
+# One window for backfill
+
+**Problem.** `backfill` had its weight and credit per group, so thousands of groups defeated it. In `bulk-wave` the live p99 rose 3.3 times. The target is 1.25 times, with 85% of the spare capacity for backfill.
+
+**Result.** On one saturated machine the two limits are not met together. The window chooses a point on a curve, and the curve is set by processes that compete for the same cores.
+
+All runs are single ones of `bulk-wave --signers 150 --groups 400 --rate 300 --duration-s 30` with releases of 200, on 12 CPUs of a machine that compilers shared. The control's p99 varied from 113 to 181 ms,
+and the other roles changed between the rows, so small differences mean nothing.
+
+| leader | backfill alone, /s | of the spare rate | live p99 before; during, ms |
+| --- | --- | --- | --- |
+| weights per group | 3,403 | 86% | 181; 605 |
+| window, upper quartile, target of an eighth | 4,844 to 6,141 | 57 to 77% | 138; 149, and 124; 155, and 138; 186 |
+| the same, target 1.6 times as high | 5,553 | 88% | 124; 180 |
+| a fixed window of 2,048 | 7,103 | 93% | 125; 237 |
+| with the signers' backfill at a low priority: upper quartile | 6,913 | 70% | 114; 151 |
+| the same, target 1.5 times as high | 6,333 | 78% | 113; 157 |
+| the same, a fixed window of 2,048 | 6,767 | 87% | 132; 215 |
+| the same, median and mean baseline | 5,187; 4,841 | 72%; 93% | 137; 200, and 122; 187 |
+| the same with 15 signers | 6,083 | 76% | 187; 284 |
+| weights per group with 15 signers | 2,965 | 88% | 232; 513 |
+
+The figure for the spare rate counts a live signature as one of backfill, although it costs several times as much. So even the fixed window stays below 100%.
+4 or 16 batches per window in place of 8, and counting a release three times, made no difference beyond the noise.
+
+## Decisions
+
+| question | option | verdict |
+| --- | --- | --- |
+| The signal | Backfill's own latency | Coordinators and signers serve it last, so its queue says little about live requests. It only caps the window. |
+| | Copies of backfill requests in the live class | They would keep the window small without any live traffic, and so cost the rate of a backfill alone. Not built. |
+| | Live latency less the minimum of its group and coordinator | Chosen. |
+| Whether there is live traffic | By results | Wrong: a long queue delays the results, and a new leader has none. Arrivals decide, which followers see too. |
+| Groups' turns | 256 requests | With round trips of 20, 80 and 200 ms, the model gave 67% of the spare capacity. |
+| | One batch | 76%, since the mix in flight stays even. |
+| Pacing slower than the window | | In the model it helped mixed round trips (86%), but doubled the delay at 300 ms. Rejected. |
+
+## The baseline, three times wrong
+
+The model is `crates/gateway/tests/state_machine/backfill.rs`, in which signers serve one queue in arrival order.
+
+1. The baseline first took every lower value. On 27 machines in three regions, whose latency wandered by 20 to 50 ms by itself, backfill made 2,500 to 5,000 a second beside live traffic and 43,000 alone.
+   With such noise the model gave 61%. It gives 97% with a mean as the baseline, the median as the signal, both commits in the target, and no decrease for a single late interval.
+2. A mean follows a lasting rise of the round trips too slowly: 41% in the model. A delay that the smallest window does not end now becomes the baseline at once.
+3. When that cause passed, backfill took over its delay: 149 ms in the model. A run with 15 signers had a live median of 214 ms against 103, which would fit, but was not traced. The baseline now falls when the delay does, and a high one is tested by halving the window.
+
+## Limits
+
+- The median ignores noise, but also the tail that contention for cores adds: the live p99 rose 1.5 times with it, and 1.1 to 1.35 times with the upper quartile. A second limit on a high quantile, with its own baseline, was not tried.
+- The periodic halving, and pacing by the measured signing time, were checked only in the model. Pacing by the least time had let the restored window add 60 ms.
+- A backfill that starts before any live call gets the full window, so the first live requests of about a second see its queue.
+- Growth by half overshoots once. In the model that adds about 60 ms for half a second.
+- With less than one live call a second, only the classes protect live requests.
