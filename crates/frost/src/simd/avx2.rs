@@ -59,7 +59,8 @@ impl Columns {
     #[inline]
     #[target_feature(enable = "avx2,fma")]
     fn add_product(&mut self, index: usize, a: __m256d, b: __m256d) {
-        // SAFETY: the instructions touch only the listed registers.
+        // SAFETY: the instructions touch only the listed registers and the precision flag of MXCSR,
+        // which rules out `preserves_flags`.
         unsafe {
             asm!(
                 "vmovapd {product}, {high_offset}",
@@ -75,7 +76,7 @@ impl Columns {
                 low = inout(ymm_reg) self.0[index],
                 high = inout(ymm_reg) self.0[index + 1],
                 product = out(ymm_reg) _,
-                options(nomem, nostack, preserves_flags),
+                options(nomem, nostack),
             );
         }
     }
