@@ -104,3 +104,21 @@ traffic gains more only where a signer gets several rounds per wake-up.
 | and envelopes | 1.29 |
 
 The profile predicts less, 6% and 11%. Either way it does not reach the target, and headers and envelopes would need a second evidence format. Not built.
+
+## Independent check
+
+A model that did not write the code read the `frost` crate and its callers, and derived the limb bounds and the soundness of both weighted sums again. It found no wrong result.
+
+| test | result |
+| --- | --- |
+| Batches of up to 260 rounds of 1 to 64 members, against `frost-ed25519`: small-order, mixed-order, repeated and non-canonical points; negated, unreduced and missing x hints; claimed sums with torsion or with errors that cancel; corrupt shares | No difference in about 40,000 rounds per backend. With all weights set to 1, the test fails. |
+| Batched verdicts against `verify_strict`, with such keys and commitments | No difference in 150,000 or more signatures per backend. |
+| A signer process and a scripted malicious coordinator, which also repeats nonces and authorizations | Of 1,292 rounds per backend, each share was valid, no nonce was used twice, and no well-formed round was declined. |
+| A search of that process's memory for the 5,528 consumed nonce scalars of the three runs | One remained, in the heap. Its origin was not traced. Stack frames are not cleared, and the threat model excludes readers of memory. |
+| `qemu-user` without AVX, AVX2, FMA, ADX, AES or BMI2, and on AArch64 | One crash, below. The others select a backend that works. |
+| The client's verification in an unoptimized build | It needs between 512 KiB and 1 MiB of stack. A Rust thread has 2 MiB. |
+
+Two defects were fixed. `graviola`'s feature test omits BMI2, so a signer died of SIGILL under `qemu-x86_64 -cpu max,-bmi2`, as that of 0.3.0 does.
+And the AVX2 product declared `preserves_flags` although it sets the precision flag of MXCSR, which is undefined behavior; the machine code is the same without it.
+
+Timing was not measured: that no secret reaches variable-time code rests on reading.
