@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::{ObjectStore, ObjectStoreExt, path::Path};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, path::Path};
 use tokio::runtime::{Builder, Runtime};
 
 use super::SegmentName;
@@ -59,7 +59,7 @@ impl Archive {
         self
     }
 
-    /// Reads the whole object if `range` is `None`.
+    /// Reads the whole object if `range` is `None`. Of a truncated object it returns fewer bytes, or none.
     pub(super) fn read_object(
         &self,
         name: SegmentName,
@@ -67,12 +67,16 @@ impl Archive {
     ) -> io::Result<Bytes> {
         let (store, path) = (self.store.clone(), build_object_path(name));
         match range {
-            Some(range) => {
-                self.run_call(
-                    READ_TIMEOUT,
-                    async move { store.get_range(&path, range).await },
-                )
-            }
+            Some(range) => self.run_call(READ_TIMEOUT, async move {
+                let ends_before_range = |object: ObjectMeta| object.size <= range.start;
+                match store.get_range(&path, range.clone()).await {
+                    // That error cannot be told from an outage.
+                    Err(_) if store.head(&path).await.is_ok_and(ends_before_range) => {
+                        Ok(Bytes::new())
+                    }
+                    result => result,
+                }
+            }),
             None => self.run_call(TRANSFER_TIMEOUT, async move {
                 store.get(&path).await?.bytes().await
             }),
