@@ -1,6 +1,7 @@
 //! A backup is a snapshot stream and the data files of its segments. Those either follow the stream in
 //! the same file, each with its kind and length in front, or are in `segments/` beside it, where
-//! several backups share them. A segment whose data was lost is represented by its index file.
+//! several backups share them. A segment whose data was lost is represented by its index file. The
+//! shared directory has that file of every segment, so that one damaged data file costs only its requests.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -86,33 +87,34 @@ impl BackupSegments {
         Ok(Self(files))
     }
 
-    /// Returns those of `records` whose data file is missing, or with `verifies_files`, damaged.
+    /// Returns those of `records` that lack a file, or that `is_verified` selects and that have a damaged one.
     pub fn list_missing(
         &self,
         records: &[SegmentRecord],
-        verifies_files: bool,
-    ) -> io::Result<Vec<SegmentRecord>> {
+        is_verified: impl Fn(&SegmentRecord) -> bool,
+    ) -> Vec<SegmentRecord> {
         let is_present = |record: &SegmentRecord| {
-            let verify_file = || {
-                record.verify_data(&self.0.read_file(record.get_name(), FileKind::Data, None)?)
+            let (name, is_verified) = (record.get_name(), is_verified(record));
+            let verify_file = |kind| {
+                let file = self.0.read_file(name, kind, None)?;
+                match kind {
+                    FileKind::Data => record.verify_data(&file),
+                    FileKind::Index => record.decode_entries(&file).map(drop),
+                }
             };
-            self.0
-                .has_file(record.get_name(), FileKind::Data)
-                .unwrap_or(false)
-                && (!verifies_files || verify_file().is_ok())
+            [FileKind::Data, FileKind::Index].into_iter().all(|kind| {
+                self.0.has_file(name, kind).unwrap_or(false)
+                    && (!is_verified || verify_file(kind).is_ok())
+            })
         };
-        Ok(records
-            .iter()
-            .filter(|record| !is_present(record))
-            .cloned()
-            .collect())
+        Vec::from_iter((records.iter().filter(|record| !is_present(record))).cloned())
     }
 
-    /// Fails with `InvalidData` unless a restore would accept `file`.
+    /// Also writes the index file. Fails with `InvalidData` unless a restore would accept `file`.
     pub fn add_data_file(&self, record: &SegmentRecord, file: &Bytes) -> io::Result<()> {
-        record.derive_index(file)?;
-        self.0
-            .write_file(record.get_name(), FileKind::Data, &[file])
+        let (name, index) = (record.get_name(), record.derive_index(file)?);
+        self.0.write_file(name, FileKind::Index, &index.file)?;
+        self.0.write_file(name, FileKind::Data, &[file])
     }
 
     /// For a segment whose data is lost.
@@ -129,9 +131,13 @@ impl BackupSegments {
         writer: &mut impl Write,
     ) -> io::Result<()> {
         for record in records {
-            let (kind, file) = read_shared_file(&self.0, record.get_name())?;
-            (kind, &file[..]).serialize(writer)?;
-            self.0.remove_file(record.get_name(), kind)?;
+            let name = record.get_name();
+            let kind = match self.0.has_file(name, FileKind::Data)? {
+                true => FileKind::Data,
+                false => FileKind::Index,
+            };
+            (kind, &self.0.read_file(name, kind, None)?[..]).serialize(writer)?;
+            self.0.remove_file(name, kind)?;
         }
         Ok(())
     }
@@ -183,7 +189,7 @@ impl BackupFile {
 
     /// Returns the verified data file of a segment.
     pub fn read_data_file(&self, record: &SegmentRecord) -> io::Result<Bytes> {
-        let (_, file) = self.read_file(record.get_name())?;
+        let file = self.read_file(record.get_name(), FileKind::Data)?;
         record.verify_data(&file).map(|()| file)
     }
 
@@ -200,9 +206,10 @@ impl BackupFile {
         Ok((index, BackupSummary::read(&store.get_reader())?))
     }
 
-    /// Replaces the state of `store`, and returns the number of segments whose data the backup lacks.
+    /// Replaces the state of `store`, and returns the number of segments whose data is intact neither in
+    /// the backup nor in the store's archive. Without `accepts_data_loss`, it fails at the first.
     /// Older segments go to the store's archive at once, so they need no room on its disk.
-    pub fn restore_into(&self, store: &mut Store) -> io::Result<usize> {
+    pub fn restore_into(&self, store: &mut Store, accepts_data_loss: bool) -> io::Result<usize> {
         let mut sink = store.create_snapshot_sink()?;
         (&self.file).rewind()?;
         sink.read_from(&mut &self.file)?;
@@ -210,34 +217,55 @@ impl BackupFile {
         let first_local_number = segments.find_first_local_number(&self.records);
         let lost_count = AtomicUsize::new(0);
         run_in_parallel(&self.records, |record| {
-            let imported = (self.read_file(record.get_name()))
-                .and_then(|(kind, file)| segments.import_file(record, kind, &file).map(|()| kind));
-            match imported {
-                Ok(FileKind::Index) => drop(lost_count.fetch_add(1, Ordering::Relaxed)),
-                Ok(FileKind::Data) if record.number < first_local_number => {
-                    if let Err(error) = segments.archive_segment(record) {
-                        tracing::warn!(%error, "keeping a segment on the local disk");
-                    }
+            let name = record.get_name();
+            // The outer error is of the store's disk, and the inner one of the backup.
+            let import_file = |kind| match self.read_file(name, kind) {
+                Ok(file) => match segments.import_file(record, kind, &file) {
+                    Err(error) if error.kind() != io::ErrorKind::InvalidData => Err(error),
+                    result => Ok(result),
+                },
+                Err(error) => Ok(Err(error)),
+            };
+            let Err(error) = import_file(FileKind::Data)? else {
+                if record.number < first_local_number
+                    && let Err(error) = segments.archive_segment(record)
+                {
+                    tracing::warn!(%error, "keeping a segment on the local disk");
                 }
-                Ok(FileKind::Data) => {}
-                // The object store may have a copy.
-                Err(error) => segments.reindex_segment(record).map_err(|_| {
-                    io::Error::new(
-                        error.kind(),
-                        format!("segment {}: {error}", record.get_name()),
-                    )
-                })?,
+                return Ok(());
+            };
+            // The object store may have a copy.
+            if segments.reindex_segment(record).is_ok() {
+                return Ok(());
             }
-            Ok(())
+            let remedy = match import_file(FileKind::Index)? {
+                Ok(()) if accepts_data_loss => {
+                    lost_count.fetch_add(1, Ordering::Relaxed);
+                    return Ok(());
+                }
+                Ok(()) => "; pass --accept-data-loss to keep only the ids of its requests",
+                Err(_) => "",
+            };
+            let message = format!("segment {name}: {error}{remedy}");
+            Err(io::Error::new(error.kind(), message))
         })?;
         store.install_snapshot(sink)?;
         Ok(lost_count.into_inner())
     }
 
-    fn read_file(&self, name: SegmentName) -> io::Result<(FileKind, Bytes)> {
-        let Some(&(kind, offset, length)) = self.attached_files.get(&name) else {
-            return read_shared_file(&self.shared_files, name);
+    fn read_file(&self, name: SegmentName, kind: FileKind) -> io::Result<Bytes> {
+        let Some(&(attached_kind, offset, length)) = self.attached_files.get(&name) else {
+            return (self.shared_files.read_file(name, kind, None)).map_err(|error| {
+                let path = self.shared_files.get_path(name, kind);
+                io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+            });
         };
+        if attached_kind != kind {
+            return Err(io::Error::new(
+                io::ErrorKind::NotFound,
+                "the backup was written without that file",
+            ));
+        }
         if offset + u64::from(length) > self.file.metadata()?.len() {
             return Err(io::Error::new(
                 io::ErrorKind::UnexpectedEof,
@@ -246,7 +274,7 @@ impl BackupFile {
         }
         let mut bytes = vec![0; length as usize];
         self.file.read_exact_at(&mut bytes, offset)?;
-        Ok((kind, bytes.into()))
+        Ok(bytes.into())
     }
 }
 
@@ -263,23 +291,4 @@ impl Store {
             .or_else(|_| segments.reindex_segment(record))
         })
     }
-}
-
-fn read_shared_file(
-    directory: &SegmentDirectory,
-    name: SegmentName,
-) -> io::Result<(FileKind, Bytes)> {
-    let kind = match !directory.has_file(name, FileKind::Data)?
-        && directory.has_file(name, FileKind::Index)?
-    {
-        true => FileKind::Index,
-        false => FileKind::Data,
-    };
-    let file = directory.read_file(name, kind, None).map_err(|error| {
-        io::Error::new(
-            error.kind(),
-            format!("{}: {error}", directory.get_path(name, kind).display()),
-        )
-    })?;
-    Ok((kind, file))
 }

@@ -40,7 +40,7 @@ pub enum GatewayCommand {
         /// A directory of incremental backups, or a new file that holds everything
         #[arg(long, value_name = "PATH")]
         output: PathBuf,
-        /// Also read the segments that the directory already has, and replace the damaged ones
+        /// Read all segments that the directory already has, not only a sample, and replace the damaged ones
         #[arg(long)]
         verify_all: bool,
         /// Continue without the data of segments that the gateway cannot supply
@@ -65,7 +65,7 @@ pub enum GatewayCommand {
         /// A file from `gateway backup`, or a stopped gateway's data directory
         #[arg(long, value_name = "PATH")]
         from: PathBuf,
-        /// Continue although the directory's log is missing, damaged or was being recovered
+        /// Continue although a segment's data is lost, or the directory's log is missing, damaged or was being recovered
         #[arg(long)]
         accept_data_loss: bool,
         /// Accepted for scripts of release 0.3.0, whose nodes reported serials without a signature

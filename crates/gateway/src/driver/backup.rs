@@ -24,10 +24,13 @@ use crate::Config;
 const EXTENSION: &str = "backup";
 const LOCK_FILE_NAME: &str = "lock";
 const SEGMENTS_IN_FLIGHT: usize = 4;
+/// A run reads about this many of the directory's earlier segments, chosen at random, since all of its
+/// backups depend on them.
+const SAMPLED_SEGMENT_COUNT: usize = 128;
 
 #[derive(Clone, Copy, Default)]
 pub struct BackupOptions {
-    /// Also reads the segments that the directory already has, and replaces the damaged ones.
+    /// Reads all segments that the directory already has, and not a sample. Either replaces the damaged ones.
     pub verifies_all_segments: bool,
     /// Of a segment whose data the gateway cannot supply, stores only the index file.
     pub skips_lost_segments: bool,
@@ -195,9 +198,12 @@ async fn copy_state_and_segments(
     let (mut copied_count, mut failed_names) = (0, HashSet::new());
     loop {
         let state = copy_state(client, &target.staging).await?;
-        let missing = target
-            .segments
-            .list_missing(&state.records, options.verifies_all_segments)?;
+        let is_verified = |record: &SegmentRecord| {
+            options.verifies_all_segments
+                || failed_names.contains(&record.get_name())
+                || rand::random_range(0..state.records.len()) < SAMPLED_SEGMENT_COUNT
+        };
+        let missing = target.segments.list_missing(&state.records, is_verified);
         copied_count += missing.len();
         let failed: Vec<_> = stream::iter(missing)
             .map(|record| async {

@@ -43,7 +43,8 @@ pub async fn restore_backup(
     restore_source(config, source, false).await
 }
 
-/// Like [`restore_backup`]. With `accepts_data_loss`, a directory need not have a complete log.
+/// Like [`restore_backup`]. With `accepts_data_loss`, a directory need not have a complete log, nor
+/// any source the data of each segment.
 pub async fn restore_source(
     config: &Config,
     source: &Path,
@@ -101,7 +102,7 @@ pub async fn restore_source(
     } else {
         let mut store = Store::open_with_archive(&state_directory, create_archive(config)?)?;
         let lost_count = (BackupFile::open(source)
-            .and_then(|backup| backup.restore_into(&mut store)))
+            .and_then(|backup| backup.restore_into(&mut store, accepts_data_loss)))
         .context("cannot read it as a complete backup")?;
         if lost_count > 0 {
             frostproof_node::eprintln!(

@@ -76,7 +76,7 @@ pub(crate) struct IndexRow {
 
 pub(crate) struct EncodedIndex {
     pub(super) summary: FileSummary,
-    pub(super) file: [Vec<u8>; 2],
+    pub(crate) file: [Vec<u8>; 2],
     pub(super) entries: Vec<Entry>,
 }
 

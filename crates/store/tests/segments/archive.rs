@@ -31,7 +31,7 @@ fn write_backup(store: &mut Store, path: &Path, is_incremental: bool) -> usize {
         list_records(store),
         BackupSegments::open(path.parent().unwrap()).unwrap(),
     );
-    let missing = segments.list_missing(&records, true).unwrap();
+    let missing = segments.list_missing(&records, |_| true);
     for record in &missing {
         let file = Scrubber::new(store)
             .read_value(&record.build_data_key())
@@ -50,7 +50,7 @@ fn write_backup(store: &mut Store, path: &Path, is_incremental: bool) -> usize {
 fn restore_backup(path: &Path, archive: Option<Archive>) -> io::Result<(tempfile::TempDir, Store)> {
     let directory = tempfile::tempdir()?;
     let mut store = Store::open_with_archive(directory.path(), archive)?;
-    assert_eq!(BackupFile::open(path)?.restore_into(&mut store)?, 0);
+    assert_eq!(BackupFile::open(path)?.restore_into(&mut store, false)?, 0);
     Ok((directory, store))
 }
 
@@ -231,4 +231,50 @@ fn damaged_backup_is_refused() {
     assert!(restore_backup(&incremental, None).is_err());
     assert_eq!(write_backup(&mut store, &incremental, true), 1);
     restore_backup(&incremental, None).unwrap();
+}
+
+#[test]
+fn damaged_shared_segment_costs_only_its_requests() {
+    let workload = Workload::with_segments(70);
+    let ((_directory, mut store), backups) =
+        (workload.create_store(None), tempfile::tempdir().unwrap());
+    let path = backups.path().join("backup");
+    assert_eq!(write_backup(&mut store, &path, true), 2);
+    let data_path = list_files(&backups.path().join("segments"), "data")
+        .pop_first()
+        .unwrap();
+    for is_deleted in [false, true] {
+        match is_deleted {
+            true => fs::remove_file(&data_path).unwrap(),
+            false => fs::write(&data_path, "damaged").unwrap(),
+        }
+        let error = restore_backup(&path, None).err().unwrap();
+        assert!(error.to_string().contains("--accept-data-loss"), "{error}");
+
+        let directory = tempfile::tempdir().unwrap();
+        let mut restored = Store::open(directory.path()).unwrap();
+        let backup = BackupFile::open(&path).unwrap();
+        assert_eq!(backup.restore_into(&mut restored, true).unwrap(), 1);
+        let [lost_id, intact_id] = [1, 20].map(|index| &workload.requests[index].header.id);
+        let reader = restored.get_reader();
+        assert!(reader.get_request(lost_id).is_err());
+        assert!(reader.get_request_summary(lost_id).unwrap().is_some());
+        assert!(reader.get_request(intact_id).unwrap().is_some());
+    }
+}
+
+#[test]
+fn truncated_object_counts_as_damaged() {
+    let (workload, objects) = (Workload::with_segments(55), Arc::new(InMemory::new()));
+    let (directory, store) = workload.create_store(create_archive(&objects));
+    assert_eq!(run_maintenance(&store).archived_count, 1);
+    // The write buffer may still hold the request.
+    drop(store);
+    let store = Store::open_with_archive(directory.path(), create_archive(&objects)).unwrap();
+    block_on(objects.put(&list_objects(&objects)[0], "".into())).unwrap();
+    let reader = store.get_reader().with_archive_access();
+    let error = reader.get_request_by_sequence(1).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::InvalidData, "{error}");
+    let damaged_keys = SegmentMaintenance::new(&store).list_damaged_keys().unwrap();
+    assert_eq!(damaged_keys.len(), 1);
 }

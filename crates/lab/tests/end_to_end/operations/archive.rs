@@ -215,6 +215,15 @@ async fn run_archive_procedures(
         [&first, &second].map(|backup| (backup.copied_count, backup.segment_count)),
         [(1, 1), (1, 2)]
     );
+    let shared_path = (fs::read_dir(backups.join("segments"))?.flatten())
+        .map(|entry| entry.path())
+        .find(|path| {
+            path.extension()
+                .is_some_and(|extension| extension == "data")
+        });
+    fs::write(shared_path.unwrap(), "damaged")?;
+    let third = write_backup_with(&config, &backups, BackupOptions::default()).await?;
+    assert_eq!(third.copied_count, 1, "the sample holds the damaged file");
     let mut paths: Vec<_> = objects
         .list(None)
         .map_ok(|object| object.location)
