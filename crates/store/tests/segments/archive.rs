@@ -266,11 +266,8 @@ fn damaged_shared_segment_costs_only_its_requests() {
 #[test]
 fn truncated_object_counts_as_damaged() {
     let (workload, objects) = (Workload::with_segments(55), Arc::new(InMemory::new()));
-    let (directory, store) = workload.create_store(create_archive(&objects));
+    let (_directory, store) = workload.create_store(create_archive(&objects));
     assert_eq!(run_maintenance(&store).archived_count, 1);
-    // The write buffer may still hold the request.
-    drop(store);
-    let store = Store::open_with_archive(directory.path(), create_archive(&objects)).unwrap();
     block_on(objects.put(&list_objects(&objects)[0], "".into())).unwrap();
     let reader = store.get_reader().with_archive_access();
     let error = reader.get_request_by_sequence(1).unwrap_err();

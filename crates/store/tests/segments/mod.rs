@@ -158,6 +158,8 @@ impl Workload {
         let directory = tempfile::tempdir().unwrap();
         let mut store = Store::open_with_archive(directory.path(), archive).unwrap();
         self.catch_up(&mut store, 10, INCARNATION);
+        // Until the write buffer is flushed, a recorded request is still read without its segment.
+        store.create_snapshot().unwrap().persist().unwrap();
         (directory, store)
     }
 
