@@ -89,3 +89,16 @@ commit took, which also counts the network, so the move is slow over long links.
 
 A store of 0.3.0 with 300,000 requests moved in 49 s under light load, with four gateways killed on the way, and sampled pages and look-ups were the same before and after. `state/` grew from 237 to at most 382 MiB.
 The value log frees whole files of 64 MiB, which should explain that and bound it, but no larger store was moved to its end.
+
+## Independent check
+
+A model that had not written the code read it, and ran the programs as separate processes. It found three faults, which are fixed.
+
+| fault | change |
+| --- | --- |
+| One flipped bit in a backup directory's `segments/` made every backup there unrestorable, with any option, while later runs reported success. A restore needs each segment's index, and could derive it only from the data. | The directory also keeps the index files, so `--accept-data-loss` loses only that segment. Each run verifies a sample of about 128 earlier segments. Reading all would make each backup grow with the history. |
+| `--verify-all --skip-lost-segments` reported success and did not restore, since the damaged data file hid the index file beside it. | A restore tries the data file, the object store and the index file in turn. The last always needs `--accept-data-loss`. |
+| An object that ended before the requested range counted as an outage: 503 for good, without an alert or a peer's repair. | After a failed read of a range, the object's size decides. |
+
+No answer was wrong for 11,800 requests through an upgrade from 0.3.0, a return to it, the move under kills and emptied disks, three restores and retention, nor after killed backups and restores.
+A gateway with damage in both files of one segment exits at each start until its disk is replaced, although its peers have copies. S3, a full disk and stores of 0.1.0 and 0.2.0 were not tried.
