@@ -62,3 +62,30 @@ The wrong guess was that the allocator's 9% of a busy signer would vanish with a
 ## What remains
 
 In bulk, a signer's time is 65% workers, 22% the reading thread, 7% compressing the audit log and 6% writing it. The next steps are one buffer for a whole quantum, from the frame to the reply, and freeing a round on the worker that has it in its cache. Workers also free blocks of the reading thread's heap, so a preempted one can briefly hold its lock.
+
+## Independent check
+
+Reading found no way to reuse a nonce or to release a share before its record. The new in-toto parser and that of 0.3.0 agreed on a million generated statements, of which both accepted 297,106.
+
+**Memory did not return after a backfill.** With 32 workers, 24 groups and 3 coordinators, it levelled off near 95 MB and then stayed at 65 to 72 MB. Only 4 MB of the arenas were in use.
+
+| cause | size | change |
+| --- | --- | --- |
+| `malloc_trim` skips the top of each thread's arena, and glibc had raised its trim threshold | 1 MB per worker | A worker that ends lowers the threshold and frees a block, which trims its arena. The next job raises it again. |
+| A header expired only when the next one arrived | 6.5 MB per coordinator | A timer expires them, down to the 2,048 that 0.3.0 kept. It stops there because a paused signer's timer fires before it notices that its reports were lost. |
+
+Variants ran as different signers of one cluster, in backfills of 16 s. The last column is the resident memory 4 s later, with the headers.
+
+| variant | CPU time per record, µs | MB |
+| --- | --- | --- |
+| unchanged | 119 to 121 | 35 to 40 |
+| a fixed trim threshold of 128 KiB | 126 to 130 | 27 to 28 |
+| that, with 8 arenas and an mmap threshold of 1 MiB | 123 to 126 | 27 to 29 |
+| 4 arenas | 122 to 125 | 28 to 30 |
+| 1 arena | 126 to 131 | 25 to 26 |
+| unchanged, in two later runs | 94 to 98, and 118 to 124 | 42 to 51, and 33 to 38 |
+| a threshold that follows the workers (chosen), in the same runs | 93 to 100, and 119 to 126 | 30 to 36, and 26 to 29 |
+
+With both changes, two signers were at 29 and 30 MB two minutes after a backfill, beside an unchanged one at 65. The peak is the same.
+
+Not measured: a full pool scans its 4,096 nonces for each one that it evicts, on the reading thread. A coordinator that keeps requesting commitments can probably add tens of milliseconds to other rounds that way.

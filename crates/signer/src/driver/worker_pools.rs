@@ -46,6 +46,7 @@ impl WorkerPools {
             create_pool(class, self.max_thread_count)
                 .expect("a runtime without I/O needs no resources")
         });
+        heap::retain_free_pages();
         runtime.spawn_blocking(|| job.run())
     }
 }
@@ -77,6 +78,7 @@ fn create_pool(class: TrafficClass, max_thread_count: usize) -> io::Result<Runti
             }
         })
         .on_thread_stop(move || {
+            heap::trim_thread_arena();
             if thread_count.fetch_sub(1, Ordering::Relaxed) == 1 {
                 heap::release_free_pages();
             }

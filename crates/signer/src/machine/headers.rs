@@ -17,6 +17,9 @@ const MAX_UNPACED_HEADER_COUNT: usize = 2 * MAX_HEADER_BATCH_SIZE;
 /// Per coordinator, this many headers are kept and resent whatever their age: the member with the
 /// other header of a round may have been paused or cut off for a long time.
 pub const MIN_HEADER_COUNT: usize = 64;
+/// Per coordinator, the timer expires only the headers beyond this many. Others wait for a new header,
+/// since the timer of a paused signer fires before it can notice that its reports were lost.
+const MAX_IDLE_HEADER_COUNT: usize = 2048;
 const MAX_RESEND_REPORT_COUNT: usize =
     (MAX_HEADER_RESEND_TIME.as_millis() / FLUSH_DELAY.as_millis()) as usize;
 /// From 2,500 signers, such reports take about a tenth of the leader's thread.
@@ -98,14 +101,7 @@ impl HeaderHistory {
                 second: *header,
             });
         }
-        // Nothing expires while a leader may lack it, as during an election or a series of them.
-        while headers.rounds.len() >= MIN_HEADER_COUNT
-            && headers.unreported_count == 0
-            && headers.resend_range.is_empty()
-            && (headers.rounds).evict_oldest_if(|stored| {
-                Duration::from_secs(stored.received_at_seconds.into()) + HEADER_RETENTION < now
-            })
-        {}
+        headers.expire_headers(now, MIN_HEADER_COUNT - 1);
         let stored = StoredHeader {
             received_at_seconds: now.as_millis().div_ceil(1000) as u32,
             package_hash: header.body.package_hash,
@@ -115,6 +111,20 @@ impl HeaderHistory {
         headers.header_count += 1;
         headers.unreported_count += 1;
         None
+    }
+
+    /// Returns when [`Self::expire_idle_headers`] is due.
+    pub fn get_expiry_deadline(&self) -> Option<Duration> {
+        (self.coordinators.values())
+            .filter_map(|headers| headers.get_expiry_time(MAX_IDLE_HEADER_COUNT))
+            .min()
+    }
+
+    /// Frees the window of a burst that no further header follows.
+    pub fn expire_idle_headers(&mut self, now: Duration) {
+        for headers in self.coordinators.values_mut() {
+            headers.expire_headers(now, MAX_IDLE_HEADER_COUNT);
+        }
     }
 
     pub fn is_batch_full(&self) -> bool {
@@ -167,6 +177,25 @@ impl HeaderHistory {
 }
 
 impl CoordinatorHeaders {
+    /// Returns when the oldest header expires, unless it is among the newest `kept_count`.
+    fn get_expiry_time(&self, kept_count: usize) -> Option<Duration> {
+        // Nothing expires while a leader may lack it, as during an election or a series of them.
+        if self.rounds.len() <= kept_count
+            || self.unreported_count > 0
+            || !self.resend_range.is_empty()
+        {
+            return None;
+        }
+        let (_, oldest) = self.rounds.get_nth_newest(self.rounds.len() - 1)?;
+        Some(Duration::new(oldest.received_at_seconds.into(), 1) + HEADER_RETENTION)
+    }
+
+    fn expire_headers(&mut self, now: Duration, kept_count: usize) {
+        while (self.get_expiry_time(kept_count)).is_some_and(|at| at <= now) {
+            self.rounds.evict_oldest_if(|_| true);
+        }
+    }
+
     fn take_resent_header(&mut self) -> Option<Signed<RoundHeader>> {
         let newer_count = self.header_count - 1 - self.resend_range.next_back()?;
         let (key, stored) = self.rounds.get_nth_newest(newer_count)?;
@@ -227,6 +256,21 @@ mod tests {
                 .insert(Duration::ZERO, &create_header(0, 1))
                 .is_some()
         );
+    }
+
+    #[test]
+    fn reported_window_of_a_burst_expires_without_a_further_header() {
+        let mut history = create_history(10_000);
+        assert_eq!(history.get_expiry_deadline(), None);
+        history.take_report(Duration::ZERO);
+        let deadline = history.get_expiry_deadline().unwrap();
+        history.expire_idle_headers(HEADER_RETENTION);
+        assert!(history.contains_round(&create_header(0, 0).body.round_id));
+        history.expire_idle_headers(deadline);
+        let is_kept =
+            |counter: &u64| history.contains_round(&create_header(*counter, 0).body.round_id);
+        assert!((0..10_000).filter(is_kept).eq(10_000 - 2048..10_000));
+        assert_eq!(history.get_expiry_deadline(), None);
     }
 
     #[test]

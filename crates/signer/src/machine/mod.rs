@@ -291,6 +291,9 @@ impl Signer {
         if is_due(self.flush_deadline) {
             self.flush_buffers();
         }
+        if is_due(self.get_header_expiry_deadline()) {
+            self.headers.expire_idle_headers(now.monotonic);
+        }
     }
 
     /// Runs a flush that is nearly due, which saves the wake-up for it. A resend keeps its own pace.
@@ -355,6 +358,7 @@ impl Signer {
             self.stored_bundles.get_deadline(),
             self.hooks.get_next_timeout(),
             self.hook_queue.poll_deadline,
+            self.get_header_expiry_deadline(),
         ];
         let link_deadlines = (self.links.values())
             .flat_map(|link| [link.pool.get_deadline(), link.get_large_request_deadline()]);
@@ -436,6 +440,10 @@ impl Signer {
     fn get_leader(&self) -> Option<PublicKey> {
         let (leader, _) = self.gateway_terms.iter().max_by_key(|(_, term)| *term)?;
         Some(*leader)
+    }
+
+    fn get_header_expiry_deadline(&self) -> Option<Duration> {
+        (self.headers.get_expiry_deadline()).filter(|_| self.get_leader().is_some())
     }
 
     fn send_message(&mut self, peer: PublicKey, message: Outgoing, cause: Option<Cause<'_>>) {

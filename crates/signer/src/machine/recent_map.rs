@@ -90,6 +90,10 @@ impl<K: Copy + Eq + Hash, V> RecentMap<K, V> {
         self.evicted_count = self.evicted_count.wrapping_add(1);
         if self.entries.capacity() > MIN_CAPACITY.max(4 * self.entries.len()) {
             self.entries.shrink_to(2 * self.entries.len());
+            (self.sequence_numbers).shrink_to(2 * self.entries.len(), |number| {
+                let index = number.wrapping_sub(self.evicted_count) as usize;
+                self.hasher.hash_one(self.entries[index].0)
+            });
         }
         true
     }
