@@ -60,6 +60,19 @@ fn is_expired(unix_ms: u64, now_unix_ms: u64) -> bool {
     unix_ms < now_unix_ms.saturating_sub(HEADER_RETENTION.as_millis() as u64)
 }
 
+/// Keeps each coordinator's window. A segment can span days, and the file has overwritten older headers.
+fn drop_expired_headers(headers: &mut Vec<DatedHeader>) {
+    let mut windows = BTreeMap::new();
+    headers.reverse();
+    headers.retain(|(unix_ms, header)| {
+        let coordinator = header.body.round_id.coordinator_key;
+        let (newest_unix_ms, header_count) = windows.entry(coordinator).or_insert((*unix_ms, 0));
+        *header_count += 1;
+        *header_count <= MIN_HEADER_COUNT || !is_expired(*unix_ms, *newest_unix_ms)
+    });
+    headers.reverse();
+}
+
 impl Layout {
     /// Also passes each intact record's header to `visit`.
     fn read(file: &File, mut visit: impl FnMut(&Signed<RoundHeader>)) -> io::Result<Self> {
@@ -119,7 +132,7 @@ pub(super) struct HeaderFile {
 }
 
 impl HeaderFile {
-    /// Buffers those of `logged_headers`, from the audit log's last segment, that the file lacks.
+    /// Buffers the unexpired `logged_headers`, from the audit log's last segment, that the file lacks.
     pub fn open(data_dir: &Path, mut logged_headers: Vec<DatedHeader>) -> io::Result<Self> {
         let file = (File::options()
             .read(true)
@@ -130,7 +143,8 @@ impl HeaderFile {
         // The previous process may have ended between a write and its sync.
         file.sync_data()?;
         File::open(data_dir)?.sync_all()?;
-        let get_key = |header: &Signed<RoundHeader>| header.body.package_hash;
+        drop_expired_headers(&mut logged_headers);
+        let get_key = |header: &Signed<RoundHeader>| header.body;
         let mut missing_keys: HashSet<_> =
             (logged_headers.iter().map(|(_, header)| get_key(header))).collect();
         let layout = Layout::read(&file, |header| {
@@ -316,6 +330,21 @@ mod tests {
         assert!(read_headers(directory.path()).unwrap() == create_headers(1, 952..3000));
         write_headers(directory.path(), 1, 3000..5000, 0);
         assert!(read_headers(directory.path()).unwrap() == create_headers(1, 2048..5000));
+    }
+
+    #[test]
+    fn restart_does_not_restore_the_logged_headers_that_have_expired() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut logged_headers = Vec::new();
+        for step in 0..12 {
+            let (counters, unix_ms) = (step * 1000..(step + 1) * 1000, step * 100_000);
+            write_headers(directory.path(), 1, counters.clone(), unix_ms);
+            logged_headers.extend(add_time(create_headers(1, counters), unix_ms));
+        }
+        let unsynced_headers = add_time(create_headers(2, 0..64), 0);
+        logged_headers.splice(..0, unsynced_headers.clone());
+        let file = HeaderFile::open(directory.path(), logged_headers).unwrap();
+        assert!(file.get_buffered_headers() == unsynced_headers);
     }
 
     #[test]
