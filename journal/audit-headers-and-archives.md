@@ -51,3 +51,11 @@ Generated logs on a RAM disk of a shared machine, three runs where there is a ra
 The smaller log was archived across six SIGKILLs, and then verified. What still grows is one directory listing, and one index file to probe for every 3.5 million records. `--name` matches substrings and has no index.
 
 Archiving takes 8 µs a record. The first version decoded whole records and compared the bytes in a separate pass, and took 14% of a busy signer; now it takes 7%. Waiting until a backfill has ended would hide that from a benchmark, but three hours would leave 160 GB uncompressed. The thread has the lowest priority instead.
+
+## Independent check
+
+Signers were upgraded on the data of 0.3.0, beside its gateway and coordinators, and killed 14 times under load. All logs verified. Each of 108,843 signed statements had a record at the threshold of signers or more, and the index found each sampled record.
+
+- A start wrote the last segment's expired headers into the header file again, because the file had overwritten them: 1,190 of 5,486 in one run. The file grew, and their old times kept the whole ring from expiring, so the leader would get it all. A start now takes only each coordinator's window from the segment.
+- It also took a header for present if another had the same package hash. It now compares the round id too.
+- `--subject` missed a digest in upper case, even that of a statement that had it so, since a record has it in lower case. The query is now converted too.

@@ -133,13 +133,17 @@ fn search_by_each_key_reads_one_archive_and_the_open_segment() {
     for number in [11, 1000, 2561, 2570, 2740] {
         let record = create_record(number);
         let statement = record.event.get_statement().unwrap();
-        let edits: [&dyn Fn(&mut Filter); 7] = [
+        let edits: [&dyn Fn(&mut Filter); 8] = [
             &|filter| filter.group = Some(statement.group.clone()),
             &|filter| filter.requester = Some(statement.requester.clone()),
             &|filter| filter.request_id = Some(statement.request_id),
             &|filter| filter.statement_hash = Some(statement.statement_hash),
             &|filter| filter.subject = Some(statement.names[0].clone()),
             &|filter| filter.subject = Some(statement.digests[0].clone()),
+            &|filter| {
+                let value = statement.statement_hash.to_string().to_ascii_uppercase();
+                filter.subject = Some(format!("sha256:{value}"));
+            },
             &|filter| filter.unix_ms = Some(number..number + 1),
         ];
         for edit_filter in edits {

@@ -97,11 +97,6 @@ impl StatementSummary {
         is_incomplete(&self.digests, self.digest_count.unwrap_or(0))
     }
 
-    /// Yields the recorded names and digests.
-    pub fn iter_subjects(&self) -> impl Iterator<Item = &String> {
-        self.names.iter().chain(&self.digests).chain(&self.digest)
-    }
-
     pub(crate) fn truncate_list(texts: &[String]) -> Vec<String> {
         (texts.iter().take(MAX_NAME_COUNT))
             .map(|text| text[..text.floor_char_boundary(MAX_NAME_BYTES)].to_owned())

@@ -63,7 +63,10 @@ impl Filter {
             && (self.subject.as_ref()).is_none_or(|text| {
                 may_lack_name
                     || may_lack_digest
-                    || statement.iter_subjects().any(|other| other == text)
+                    || statement.names.contains(text)
+                    || normalize_digest(text).is_some_and(|digest| {
+                        statement.digests.contains(&digest) || statement.digest == Some(digest)
+                    })
             })
     }
 
@@ -92,8 +95,11 @@ impl Filter {
             statement_hash.as_deref().map(Key::StatementHash),
             self.event.as_deref().map(Key::Event),
         ];
-        let subject_keys =
-            (self.subject.as_deref()).map(|text| vec![Key::Subject(text), Key::IncompleteSubjects]);
+        let digest = self.subject.as_deref().and_then(normalize_digest);
+        let subject_keys = self.subject.as_deref().map(|text| {
+            let texts = [text].into_iter().chain(digest.as_deref());
+            Vec::from_iter(texts.map(Key::Subject).chain([Key::IncompleteSubjects]))
+        });
         Query {
             conditions: (keys.into_iter().flatten().map(|key| vec![key]))
                 .chain(subject_keys)
@@ -102,6 +108,12 @@ impl Filter {
             unix_ms: self.unix_ms.clone().unwrap_or(0..u64::MAX),
         }
     }
+}
+
+/// A record has each digest's value in lower case, whatever its statement had.
+fn normalize_digest(text: &str) -> Option<String> {
+    let (algorithm, value) = text.split_once(':')?;
+    Some(format!("{algorithm}:{}", value.to_ascii_lowercase()))
 }
 
 fn is_unset_or_equal<T: PartialEq>(expected: Option<T>, actual: Option<T>) -> bool {
