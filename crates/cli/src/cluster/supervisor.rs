@@ -6,6 +6,7 @@ use std::{
     io::{self, Read, Write},
     net::TcpStream,
     os::unix::process::CommandExt,
+    path::Path,
     process::{Child, Command, ExitStatus, Stdio},
     thread,
     time::{Duration, Instant},
@@ -14,6 +15,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use frostproof_provision::map_in_parallel;
 use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
 
 use super::{Cluster, Node, ProcessGroup};
 
@@ -30,6 +32,8 @@ pub struct Supervisor {
     /// The processes not yet reaped, by index into `cluster.nodes`.
     children: BTreeMap<usize, Child>,
     process_group: ProcessGroup,
+    /// Holds the gateways' restart markers. If it cannot be created, the gateways log that they have none.
+    runtime_directory: Option<TempDir>,
 }
 
 impl Supervisor {
@@ -39,6 +43,7 @@ impl Supervisor {
             cluster,
             children: BTreeMap::new(),
             process_group: ProcessGroup::new()?,
+            runtime_directory: TempDir::with_prefix_in("frostproof-cluster-", "/dev/shm").ok(),
         })
     }
 
@@ -70,9 +75,10 @@ impl Supervisor {
             node.command = command;
             indexes.push(index);
         }
+        let runtime_directory = self.runtime_directory.as_ref().map(TempDir::path);
         let results = map_in_parallel(&indexes, MIN_NODES_PER_THREAD, |index| {
             let node = &self.cluster.nodes[*index];
-            spawn_node(node, &self.process_group)
+            spawn_node(node, &self.process_group, runtime_directory)
                 .with_context(|| format!("cannot start {}", node.name))
         });
         let mut outcome = Ok(());
@@ -186,12 +192,17 @@ impl Drop for Supervisor {
     }
 }
 
-fn spawn_node(node: &Node, process_group: &ProcessGroup) -> Result<Child> {
+fn spawn_node(
+    node: &Node,
+    process_group: &ProcessGroup,
+    runtime_directory: Option<&Path>,
+) -> Result<Child> {
     let (program, arguments) = node.command.split_first().context("empty command line")?;
     let log = File::options().create(true).append(true).open(&node.log);
     let log = log.with_context(|| node.log.display().to_string())?;
     Command::new(program)
         .args(arguments)
+        .envs(runtime_directory.map(|path| ("RUNTIME_DIRECTORY", path)))
         .process_group(process_group.get_id())
         .stdin(Stdio::null())
         .stdout(log.try_clone()?)
