@@ -83,3 +83,8 @@ Virtual machines that lack CPU time would look like this, and so would a limit o
 ## What remains
 
 The target is met in some runs only: without the general delay, the p99 is 1.21 to 1.41 times the lossless median, against 2.8 to 3.6 before. The jitter alone takes 8 of the 22 ms that it allows, and the lossless p99 is 9 ms or more above its median.
+
+## Independent check
+
+One link with copies took 120,000 extra datagrams from its peer's address: replayed, truncated, oversized, far ahead in the stream, or with another token.
+All 800 frames arrived intact, and the resident memory grew by 0.5 MB. Only wrong bytes with the token, at an offset that the stream then reaches, end a link.

@@ -65,3 +65,16 @@ A snapshot of a running gateway simply continues without passing the gate, as it
 
 A log write adds one `pwrite` of about 600 bytes to a tmpfs, and no fsync. Each pair of gateways exchanges 20 reports a second, beside 200 heartbeats.
 G5 now waits until a majority has seen the start, so a restarted gateway that reaches only the leader stays out while that partition lasts.
+
+## Independent check
+
+Five gateways ran as separate processes. No acknowledged request was lost, and no old disk passed the gate.
+
+| case, with two gateways dead | result |
+| --- | --- |
+| 25 rounds of one to four restarts of any survivors, 20 to 600 ms apart, under load | Ready after each round, with all 712 acknowledged requests. |
+| An old disk with the current marker, or with a peer's | It waits for the dead peers, at each of three starts in a row. |
+| An old disk with its old marker, beside two peers that missed a commit while they were killed or paused | The same. |
+
+`frostproof dev` and the lab left 8 KiB per gateway in `/dev/shm` at each run. Their supervisor now gives the nodes a directory, which it deletes unless it is itself killed.
+Tests that start gateways without the supervisor still leave markers. The systemd unit and a directory shared with other users were only read.

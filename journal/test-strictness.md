@@ -108,3 +108,11 @@ A wrong guess: the first test was taken for an open fault. Its fix was newer tha
 
 On the release's code, 441 runs of test programs had four failures, all of the test of the stored clusters. That test changed the manifest's ports without a new `serial`, which
 0.2.0's stored nodes rightly refuse. It now raises the serial.
+
+## Independent check of three changed tests
+
+| test | finding | verdict |
+| --- | --- | --- |
+| `leader_follows_the_calls_in_one_transfer_of_two_and_a_half_round_trips` | Over 15 start times, the longest call is 176 to 396 ms, so the old limit of 300 ms held only for some. The two that the test uses are about 110 ms below their limits. | **Weaker:** another round trip of 60 ms would pass. Eight start times, 60 ms apart, would show it under the same limit. |
+| `stopping_leader_transfers_within_its_region` | The limit fell from 270 to 210 ms, and the idle client takes 182 ms. With a call in flight at the stop, 13 start times give 182 to 304 ms. | Stricter for a new call. No limit covers a call in flight. |
+| `gateway_with_a_corrupted_value_segment_repairs_it_before_it_answers` | It requires the repair. But with the gateway's exit on `wait_for_damage` disabled, it passes, and so do the three other tests of a gateway's damaged or failing store. | **Weaker:** that exit has lost its test. A new one needs damage that is first read after the start. |

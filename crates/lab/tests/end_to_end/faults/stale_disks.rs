@@ -136,7 +136,7 @@ async fn gateway_store_is_truncated_or_corrupted() {
     damage_gateways(&[".jnl", "state/", ""]).await;
 }
 
-/// A finished request is read only on demand, so its damage is not seen at the start.
+/// Recent requests are read at the start, and a peer supplies the damaged ones.
 #[tokio::test(flavor = "multi_thread")]
 async fn gateway_with_a_corrupted_value_segment_repairs_it_before_it_answers() {
     let cluster = FaultCluster::start().await;
