@@ -8,10 +8,14 @@ One entry for each key decision, with its options, figures and failures.
 | [adversary-testing](adversary-testing.md) | Testing against adversaries |
 | [approvals](approvals.md) | Members approve requesters and formats |
 | [arithmetic](arithmetic.md) | Arithmetic of the signing path |
+| [audit-headers-and-archives](audit-headers-and-archives.md) | One sync per share, longer header windows, and compressed audit segments |
 | [audit-log](audit-log.md) | The signer's audit log |
+| [backfill-at-the-gateway](backfill-at-the-gateway.md) | Backfill at the gateway |
+| [backfill-window](backfill-window.md) | One window for backfill |
 | [backup-and-restore](backup-and-restore.md) | Backup, restore and a full disk |
 | [ban-dismissal](ban-dismissal.md) | A ban dismisses all of its coordinator's cases |
 | [baseline](baseline.md) | The baseline |
+| [batch-arithmetic](batch-arithmetic.md) | Arithmetic for batches, and for processors without IFMA |
 | [batching](batching.md) | Batching |
 | [boot-gate](boot-gate.md) | The boot gate |
 | [bound-rounds](bound-rounds.md) | An exclusion waited for members that could not object |
@@ -20,7 +24,9 @@ One entry for each key decision, with its options, figures and failures.
 | [ci-time](ci-time.md) | The time of CI |
 | [client-hedging](client-hedging.md) | Hedging in the clients |
 | [client-retries](client-retries.md) | Retries in the client and in `frostproof sign` |
+| [clients-across-regions](clients-across-regions.md) | Clients across regions |
 | [commit-batching](commit-batching.md) | What a commit costs, and when to start one |
+| [coordinator-batches](coordinator-batches.md) | Classes and batches in the coordinator |
 | [coordinator-cpu](coordinator-cpu.md) | The coordinator's CPU time |
 | [coordinator-rebuild](coordinator-rebuild.md) | Rebuilding the coordinator |
 | [coordinator-rounds](coordinator-rounds.md) | One round trip or two |
@@ -28,8 +34,10 @@ One entry for each key decision, with its options, figures and failures.
 | [covering-by-risk](covering-by-risk.md) | Covering by measured risk, and where the slowest requests wait |
 | [covering-sets](covering-sets.md) | Covering sets in place of predicting stragglers |
 | [cpu-per-signature](cpu-per-signature.md) | CPU per signature |
+| [datagram-copies](datagram-copies.md) | Lossy links: copies as datagrams |
 | [design-review](design-review.md) | Design review before release 0.1 |
 | [development-clusters](development-clusters.md) | Ports and process lifetime of development clusters |
+| [dialing](dialing.md) | Dialing without name servers |
 | [editions-in-the-log](editions-in-the-log.md) | Editions of the manifest are committed to the log |
 | [exclusion-delay](exclusion-delay.md) | The time from an invalid share to its exclusion |
 | [failed-fsync](failed-fsync.md) | Recovery after a failed fsync |
@@ -37,6 +45,7 @@ One entry for each key decision, with its options, figures and failures.
 | [fault-testing](fault-testing.md) | Testing faults on real processes |
 | [final-cancellation](final-cancellation.md) | A cancellation is final |
 | [formats](formats.md) | Signature formats |
+| [forwarding](forwarding.md) | Forwarding in place of moving the leader |
 | [fuzzing](fuzzing.md) | Fuzzing |
 | [gateway-cpu](gateway-cpu.md) | The gateways' CPU time, and the leader's task |
 | [gateway-dispatch](gateway-dispatch.md) | Choosing a coordinator |
@@ -48,6 +57,8 @@ One entry for each key decision, with its options, figures and failures.
 | [gateway-threads](gateway-threads.md) | The gateway's threads |
 | [group-binding](group-binding.md) | Binding a group id to its descriptor |
 | [header-resend](header-resend.md) | Headers that signers resend to a new leader |
+| [header-windows](header-windows.md) | The leader's header windows at 20,000 signatures a second |
+| [hints](hints.md) | Hints from the coordinator |
 | [http-api](http-api.md) | The HTTP API: where requests are admitted, and how tokens are revoked |
 | [independent-check](independent-check.md) | The independent check on separate machines |
 | [interface-timings](interface-timings.md) | Timings of the commands and the single calls |
@@ -55,6 +66,8 @@ One entry for each key decision, with its options, figures and failures.
 | [large-commands](large-commands.md) | Large commands in the log |
 | [large-payload-backlog](large-payload-backlog.md) | A backlog of large payloads |
 | [large-releases](large-releases.md) | Large releases and other groups |
+| [leader-batches](leader-batches.md) | Batches, classes and distances at the leader |
+| [leader-placement](leader-placement.md) | Placing the leader |
 | [leader-task](leader-task.md) | The leader's task |
 | [learners-before-the-edition](learners-before-the-edition.md) | Learners come before the edition |
 | [log-engine](log-engine.md) | The Raft log and the commit path |
@@ -63,9 +76,11 @@ One entry for each key decision, with its options, figures and failures.
 | [manifest-validation](manifest-validation.md) | Validating 60,000 verifying shares |
 | [many-machines](many-machines.md) | Tens of machines, and 1,000 |
 | [membership](membership.md) | Changing the gateways |
+| [nonce-commitments](nonce-commitments.md) | The library for nonce commitments |
 | [nonce-pools](nonce-pools.md) | Where a signer keeps its nonces |
 | [openpgp-and-minisign](openpgp-and-minisign.md) | OpenPGP and minisign |
 | [operations](operations.md) | The console, metrics and backups |
+| [outcomes-name-their-sequence](outcomes-name-their-sequence.md) | Outcomes name their request's sequence |
 | [overload](overload.md) | Overload |
 | [partial-enrollment](partial-enrollment.md) | A group starts before all members have enrolled |
 | [performance-of-0.1.0](performance-of-0.1.0.md) | Performance of release 0.1.0 |
@@ -76,6 +91,7 @@ One entry for each key decision, with its options, figures and failures.
 | [refused-links](refused-links.md) | Links below version 3 are refused |
 | [region-and-bulk-scenarios](region-and-bulk-scenarios.md) | Scenarios for regions and for a catalogue |
 | [lossy-links](lossy-links.md) | Lossy links: jitter looked like queueing |
+| [restart-marker](restart-marker.md) | A process restart beside dead peers |
 | [retry-feedback](retry-feedback.md) | Timeouts that follow the queueing |
 | [restart-beside-a-dead-peer](restart-beside-a-dead-peer.md) | Restarting while a peer is dead |
 | [returned-evidence](returned-evidence.md) | Exclusions that a restore loses |
@@ -84,13 +100,18 @@ One entry for each key decision, with its options, figures and failures.
 | [scale-failures](scale-failures.md) | Failures that appear only at scale |
 | [scripts-after-the-control-plane](scripts-after-the-control-plane.md) | The fault scripts after the move into the log |
 | [second-checker](second-checker.md) | A second checker from the specification alone |
+| [segments](segments.md) | Finished requests become segments |
 | [self-check](self-check.md) | What the self-check reads |
 | [share-judge](share-judge.md) | The share judge |
 | [share-verifications](share-verifications.md) | Share verifications per exclusion |
+| [shared-stalls](shared-stalls.md) | Stalls: extra attempts, slow exclusions and waits of 1.2 s |
 | [signed-headers-between-gateways](signed-headers-between-gateways.md) | Signed headers between gateways |
+| [signer-batches](signer-batches.md) | A signer's quanta, classes and workers |
 | [signer-cpu](signer-cpu.md) | The signer's CPU time |
 | [isolation](isolation.md) | Withheld large packages, the stall after an outage, T17 and T10 |
 | [isolation-profiles](isolation-profiles.md) | Where one group's burst delays the others |
+| [streaming-a-catalogue](streaming-a-catalogue.md) | Streaming a catalogue |
+| [three-regions-on-separate-machines](three-regions-on-separate-machines.md) | Three regions on separate machines |
 | [token-lease](token-lease.md) | Confirming a token without a lease |
 | [tracing-a-token](tracing-a-token.md) | Tracing a leaked token |
 | [unapproved-requesters](unapproved-requesters.md) | An unapproved requester and its group's circuit |

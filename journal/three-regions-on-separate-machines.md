@@ -29,3 +29,24 @@ Three things showed only here:
 - **The backfill window collapsed beside live traffic,** with the signers 85% idle. The live latency wanders by more than the window's target whatever the backfill does.
 - **The leader moved nine times in five minutes** between the two gateways of one region. Whichever led rated itself about 60 ms worse than the other.
 - **The region's loss added 2.7 s,** although a new leader stood after 0.7 s. The majority then needed gateway-0, which had been up to 27 s behind.
+
+## Second run, at 7d572bf
+
+It has the [backfill window](backfill-window.md) with a mean baseline, but not its periodic halving, and the [placement](leader-placement.md) that ignores a congested link. The host took 2 to 11% of each gateway's CPU time, and up to 22% of a signer's.
+
+| load | backfill, signed/s | live p50, p99, longest, ms |
+| --- | --- | --- |
+| 900/s, 15 s | | 247, 315, 355 |
+| 900/s beside bulk, 30 s | 8,300; about 13,000 in the second half | 278, 452, 609 |
+| the wave beside `sign --from`, with the same faults | **8,500**: 7,500 before the loss, 5,800 during it, 11,000 after it | 307, 1,043, **2,275** |
+| `sign --from` alone, directly afterwards | about 25,000, with 16,000 in flight | |
+
+- The leader moved only at the start, at the loss, and 14 s after the return.
+- Around the loss, the longest wait was 1,701 ms against a median of 270 before it and 570 during it. The longest of the run, 2,275 ms, was not at the loss, and was not traced.
+- A tenth of the releases took over 4 s, in both runs.
+- The command's peak memory was 185 MiB after 3.2 million lines, and it used 53 µs of CPU for each. The list of 10 million was not run to its end.
+
+## Answer
+
+**No.** The machines can sign 43,000 a second, but beside the wave the window allows 6,000 to 13,000, with every machine at least 58% idle. At that rate the live median is already an eighth higher, which is the window's target.
+So the next question is why a backfill at a quarter of the capacity delays live requests at all. Both classes share each link's one TCP stream and the log, and here the tunnels add their own queues. None of those was isolated.
