@@ -347,6 +347,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [slow-denials-never-refused](slow-denials-never-refused.md) | Slow hooks never got a request refused |
 | [slow-followers-grew-logs](slow-followers-grew-logs.md) | One slow follower made a log grow without bound |
 | [slow-links-between-gateways](slow-links-between-gateways.md) | A round trip of 400 ms between gateways failed every call |
+| [slow-releases-in-a-region-loss](slow-releases-in-a-region-loss.md) | Releases took 4 to 5 s while the client's region was lost |
 | [slow-signer-disk](slow-signer-disk.md) | A member with a slow disk stalled its groups |
 | [slow-uploads-exceed-memory-budget](slow-uploads-exceed-memory-budget.md) | Slow uploads held five times their charged memory |
 | [sole-voter-fetched-the-common-log](sole-voter-fetched-the-common-log.md) | A sole voter fetched its learner's whole log at each start |

@@ -43,7 +43,7 @@ It has the [backfill window](backfill-window.md) with a mean baseline, but not i
 
 - The leader moved only at the start, at the loss, and 14 s after the return.
 - Around the loss, the longest wait was 1,701 ms against a median of 270 before it and 570 during it. The longest of the run, 2,275 ms, was not at the loss, and was not traced.
-- A tenth of the releases took over 4 s, in both runs.
+- A tenth of the releases took over 4 s, in both runs: [those that new clients sent during the loss](slow-releases-in-a-region-loss.md).
 - The command's peak memory was 185 MiB after 3.2 million lines, and it used 53 µs of CPU for each. The list of 10 million was not run to its end.
 
 ## Answer
