@@ -41,6 +41,12 @@ impl Dispatcher {
                 && self.coordinators[index].has_ready_signers
             {
                 self.coordinators[index].last_ignored_at = Some(record.sent_at);
+                // Backfill's latency rates no coordinator, and it may be the only traffic.
+                if pending.class == TrafficClass::Backfill
+                    && self.coordinators.demote_ignoring(index)
+                {
+                    context.metrics.coordinator_demotions.inc();
+                }
             }
             // One request runs on, so that a group which needs longer than its lease gets measured.
             let state = match self.groups[pending.group_index].has_lapsed_dispatch {

@@ -71,6 +71,35 @@ fn backfill_is_not_hedged_and_leaves_a_silent_coordinator_only_after_a_second() 
 }
 
 #[test]
+fn coordinator_that_ignores_backfill_gets_none_until_it_answers_shadow_requests() {
+    let mut harness = Harness::new();
+    let faulty_key = harness.coordinators[0];
+    // Returns the number of backfill requests that went to `faulty_key`.
+    let run_batches = |harness: &mut Harness, is_dropping: bool| -> usize {
+        harness.batch_sizes.clear();
+        for _ in 0..40 {
+            commit_requests(harness, "group-1", Priority::Backfill, 10);
+            commit_requests(harness, "group-2", Priority::Backfill, 10);
+            harness.advance_clock(1);
+            while let Some(dispatch) = harness.dispatches.pop_front() {
+                if !is_dropping || dispatch.0 != faulty_key {
+                    harness.return_signature(&dispatch);
+                }
+            }
+        }
+        (harness.batch_sizes.iter())
+            .filter(|(key, class, _)| (*key, *class) == (faulty_key, TrafficClass::Backfill))
+            .map(|(_, _, size)| size)
+            .sum()
+    };
+    assert_ne!(run_batches(&mut harness, true), 0);
+    harness.advance_clock(5100);
+    assert_eq!(run_batches(&mut harness, true), 0);
+    harness.advance_clock(1000);
+    assert_ne!(run_batches(&mut harness, false), 0);
+}
+
+#[test]
 fn releases_and_backfill_progress_while_single_requests_use_all_the_credit() {
     let mut harness = Harness::new();
     let groups = harness.add_groups(40);

@@ -120,6 +120,21 @@ impl Coordinators {
         }
     }
 
+    /// Demotes a coordinator that has answered nothing during a whole lease, if another one has.
+    /// Returns whether that is a new demotion.
+    pub(super) fn demote_ignoring(&mut self, index: CoordinatorIndex) -> bool {
+        let ignoring = &self.states[index];
+        let is_due = ignoring.has_ignored_dispatch()
+            && !ignoring.rating.is_demoted()
+            && (self.iter_responsive()).any(|(_, state)| {
+                state.is_preferred() && state.last_answer_at >= ignoring.last_ignored_at
+            });
+        if is_due {
+            self.states[index].rating.demote();
+        }
+        is_due
+    }
+
     pub(super) fn disconnect(&mut self, index: CoordinatorIndex) {
         self.states[index].is_connected = false;
     }
