@@ -51,3 +51,16 @@ The model is `crates/gateway/tests/state_machine/backfill.rs`, in which signers 
 - A backfill that starts before any live call gets the full window, so the first live requests of about a second see its queue.
 - Growth by half overshoots once. In the model that adds about 60 ms for half a second.
 - With less than one live call a second, only the classes protect live requests.
+
+## Independent check
+
+Backfill no longer rated its coordinator, so with a catalogue as the only traffic, one that dropped its requests was never demoted. Each of its batches held the ordered output of `sign --from` for a lease.
+A coordinator is now demoted when it has answered nothing during a backfill request's lease while another has. Rating backfill's results was not built: they would dilute the rate of late live results.
+
+| 200,000 lines, three coordinators, on a shared machine | seconds in all | seconds without output |
+| --- | --- | --- |
+| no fault | 3.6, 7.0 | 0, 1 |
+| one drops all requests, before | 23.5, 29.6, 29.7 | 20, 24, 22 |
+| after | 11.1, 11.2, 11.5, 11.5, 14.5, 21.6, 34.7 | 4, 3, 4, 4, 5, 4, 20 |
+
+The last run was not traced. A demoted coordinator still gets requests while the others count as silent or failing, which the machine's load may have caused. One that drops only some requests is not demoted.

@@ -35,3 +35,11 @@ costs as much as the verification saves. OpenSSL, through `cryptography`, took 1
 
 Even without verification, a line holds the lock for 45 µs: 13 to build the request, 9 to encode it, 13 to parse the result and 10 for the envelope. So no design within one interpreter reaches 20,000 a second with room to spare.
 Worker processes inside a library need the caller's cooperation, and a caller can start them itself. The manual says so.
+
+## Independent check
+
+Two commands signed one list of 420,000 lines with repetitions, beside live calls, while the leader was killed, paused and cut off from its peers, and all gateways were killed twice. Their outputs were equal and in order.
+A token was revoked while 90,000 items were submitted or waited for admission. Exactly the 29,601 acknowledged ones were stored, none of them after the revocation.
+
+**Not solved.** With every hundredth line in a group that could not sign, 40,000 lines took 47 s, and 20,000 without such lines 1 to 3 s. Each block holds its permit for 11 s before it ends, so 16 blocks allow under 1,500 lines a second.
+Ending a block sooner is not enough: its other results arrive only with the end of their call's long poll. The lines of a group that is known to be stalled would have to stay out of those calls.
