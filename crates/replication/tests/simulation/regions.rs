@@ -1,6 +1,7 @@
 //! Five replicas in three regions, with Raft. All times are simulated, and writes take none.
 
 use std::time::Duration;
+use std::{array, thread};
 
 use crate::cluster::Cluster;
 
@@ -38,6 +39,13 @@ fn submit_calls(cluster: &mut Cluster, index: usize, duration: Duration) {
     }
 }
 
+/// Returns what `measure_wait` returns for eight delays that are `step` apart, starting with zero.
+/// The longest call depends on where in its cycle the one client is, so the delays should span a cycle.
+fn measure_waits(step: Duration, measure_wait: fn(Duration) -> Duration) -> [Duration; 8] {
+    let threads = array::from_fn(|index| thread::spawn(move || measure_wait(step * index as u32)));
+    threads.map(|thread| thread.join().unwrap())
+}
+
 #[test]
 fn best_survivor_leads_after_two_and_a_half_round_trips_although_the_others_lack_entries() {
     let (mut cluster, leader) = launch_regions(20);
@@ -56,10 +64,9 @@ fn best_survivor_leads_after_two_and_a_half_round_trips_although_the_others_lack
 
 #[test]
 fn leader_follows_the_calls_in_one_transfer_of_two_and_a_half_round_trips() {
-    // The longest call depends on where in its cycle the one client is, so the transfer comes at two times.
-    let mut waits = [0, 300].map(|delay_ms| {
+    let waits = measure_waits(MILLISECOND * 60, |delay| {
         let (mut cluster, _) = launch_regions(21);
-        cluster.run_for(MILLISECOND * delay_ms);
+        cluster.run_for(delay);
         let raft_term = cluster.get_status(2).term >> 16;
         cluster.take_longest_wait(&[0]);
         submit_calls(&mut cluster, 2, SECOND * 4);
@@ -67,35 +74,41 @@ fn leader_follows_the_calls_in_one_transfer_of_two_and_a_half_round_trips() {
         assert_eq!(leading_term.map(|term| term >> 16), Some(raft_term + 1));
         cluster.take_longest_wait(&[2])
     });
-    waits.sort();
-    // A proposal reaches the old leader after its last entry, and takes a commit at the new one.
-    let limit = MILLISECOND * (30 + 150 + 60) + ROUNDING;
-    // An earlier call may have been waiting at the old leader.
-    assert!(
-        waits[0] < limit && waits[1] < limit + MILLISECOND * 120,
-        "{waits:?}"
-    );
+    // At best, a call starts with the transfer, and takes a commit at the new leader.
+    let best_limit = MILLISECOND * (120 + 60) + ROUNDING / 2;
+    assert!(waits.iter().any(|wait| *wait < best_limit), "{waits:?}");
+    // At worst, it has been waiting at the old leader, and misses that one's last entry.
+    let limit = MILLISECOND * (120 + 30 + 150 + 60) + ROUNDING;
+    assert!(waits.iter().all(|wait| *wait < limit), "{waits:?}");
 }
 
 #[test]
 fn stopping_leader_transfers_within_its_region() {
-    let (mut cluster, leader) = launch_regions(22);
-    // So that the next call starts with the transfer, whenever the replicas have started.
-    cluster.run_without_clients(SECOND);
-    cluster.take_longest_wait(&[0]);
-    cluster.stop_node(leader);
-    let successor = 5 - leader;
-    for _ in 0..100 {
-        cluster.run_for(MILLISECOND * 10);
-        for status in [0, 2, 3, successor].map(|index| cluster.get_status(index)) {
-            let index = status.leader_index.or(status.successor_index);
-            assert!(
-                index == Some(leader) || index == Some(successor),
-                "{status:?}"
-            );
+    let waits = measure_waits(MILLISECOND * 20, |delay| {
+        let (mut cluster, leader) = launch_regions(22);
+        // The client resumes `delay` before the stop, whenever the replicas have started.
+        cluster.run_without_clients(SECOND);
+        cluster.take_longest_wait(&[0]);
+        cluster.run_for(delay);
+        cluster.stop_node(leader);
+        let successor = 5 - leader;
+        for _ in 0..100 {
+            cluster.run_for(MILLISECOND * 10);
+            for status in [0, 2, 3, successor].map(|index| cluster.get_status(index)) {
+                let index = status.leader_index.or(status.successor_index);
+                assert!(
+                    index == Some(leader) || index == Some(successor),
+                    "{status:?}"
+                );
+            }
         }
-    }
-    assert!(cluster.get_status(successor).leading_term.is_some());
-    let wait = cluster.take_longest_wait(&[successor]);
-    assert!(wait < MILLISECOND * (120 + 60) + ROUNDING / 2, "{wait:?}");
+        assert!(cluster.get_status(successor).leading_term.is_some());
+        cluster.take_longest_wait(&[successor])
+    });
+    // The first call starts with the transfer.
+    let limit = MILLISECOND * (120 + 60) + ROUNDING / 2;
+    assert!(waits[0] < limit, "{waits:?}");
+    // A call that is in flight may first wait for two round trips.
+    let limit = limit + MILLISECOND * 120;
+    assert!(waits.iter().all(|wait| *wait < limit), "{waits:?}");
 }
