@@ -116,3 +116,13 @@ On the release's code, 441 runs of test programs had four failures, all of the t
 | `leader_follows_the_calls_in_one_transfer_of_two_and_a_half_round_trips` | Over 15 start times, the longest call is 176 to 396 ms, so the old limit of 300 ms held only for some. The two that the test uses are about 110 ms below their limits. | **Weaker:** another round trip of 60 ms would pass. Eight start times, 60 ms apart, would show it under the same limit. |
 | `stopping_leader_transfers_within_its_region` | The limit fell from 270 to 210 ms, and the idle client takes 182 ms. With a call in flight at the stop, 13 start times give 182 to 304 ms. | Stricter for a new call. No limit covers a call in flight. |
 | `gateway_with_a_corrupted_value_segment_repairs_it_before_it_answers` | It requires the repair. But with the gateway's exit on `wait_for_damage` disabled, it passes, and so do the three other tests of a gateway's damaged or failing store. | **Weaker:** that exit has lost its test. A new one needs damage that is first read after the start. |
+
+All three are strict again. Each transfer test runs eight start times, which span its client's cycle.
+
+| longest call, in ms | unchanged | limit | with each vote 60 ms late |
+| --- | --- | --- | --- |
+| The leader follows the calls: best and worst start time | 176 and 386 | 210 and 420 | 238 and 464 |
+| The leader stops: idle client, and worst start time | 182 and 298 | 210 and 330 | 238 and 354 |
+
+`running_gateway_exits_when_it_reads_a_damaged_value` damages a value under a sole gateway, and takes a backup. A first version read the request with a call, which memory answers.
+A client that starts calls each 20 ms without waiting would need only one run. But its longest call was 300 to 320 ms where a lone client's is 396, so it misses the worst case.

@@ -1,16 +1,23 @@
 //! Full, blocked and failing disks.
 
-use std::{fs, os::unix::fs::FileExt, time::Duration};
+use std::{
+    fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use frostproof::cluster::NodeRole;
+use frostproof_gateway::{Config, write_backup};
 use frostproof_lab::{
-    faults::preload::set_sync_delay, harness::wait_until, http::create_client_builder,
+    directory::Topology, faults::preload::set_sync_delay, harness::wait_until,
+    http::create_client_builder,
 };
 use frostproof_provision::{read_loaded_serial, read_manifest};
 use rustix::process::Signal;
 
-use super::cluster::{DiskState, FaultCluster};
+use super::cluster::{DiskState, FaultCluster, FaultOptions};
 
 /// D1: a replica stops on a failed write or sync, and says why.
 #[tokio::test(flavor = "multi_thread")]
@@ -217,24 +224,71 @@ async fn node_with_a_full_disk_restarts_with_an_unrecorded_edition() {
     cluster.run_and_check(restart_nodes).await;
 }
 
+/// Returns the value file of a gateway, and the offset of a `_` in its first payload.
+fn find_first_payload(data_dir: &Path) -> Result<Option<(PathBuf, u64)>> {
+    const PAYLOAD_KEY: &str = "_type";
+    for generation in fs::read_dir(data_dir.join("state"))? {
+        let path = generation?.path().join("values/0000000000");
+        let content = fs::read(&path).unwrap_or_default();
+        let mut windows = content.windows(PAYLOAD_KEY.len());
+        if let Some(offset) = windows.position(|bytes| bytes == PAYLOAD_KEY.as_bytes()) {
+            return Ok(Some((path, offset as u64)));
+        }
+    }
+    Ok(None)
+}
+
+/// The only gateway has no peer to supply a copy. Calls find a recent request in memory, so a backup reads it.
+#[tokio::test(flavor = "multi_thread")]
+async fn running_gateway_exits_when_it_reads_a_damaged_value() -> Result<()> {
+    let topology = Topology {
+        gateways: 1,
+        ..Topology::default()
+    };
+    let cluster = FaultCluster::start_with(FaultOptions {
+        topology,
+        ..FaultOptions::default()
+    })
+    .await;
+    let name = cluster.list_node_names(NodeRole::Gateway)[0];
+    let node = cluster.cluster.get_node(name)?;
+    let (config, backup_path) = (
+        Config::load(&node.config)?,
+        cluster.cluster.directory.join("backup"),
+    );
+    cluster.sign_release("group-0", 1).await?;
+    let find_payload = async || find_first_payload(&node.data_dir);
+    let (path, offset) = wait_until("the value is stored", find_payload).await?;
+    let file = fs::File::options().write(true).open(&path)?;
+    file.write_all_at(b"?", offset)?;
+    ensure!(
+        write_backup(&config, &backup_path).await.is_err(),
+        "a backup has copied the damaged value"
+    );
+    let status = cluster.wait_for_exit(name).await?;
+    let log = cluster.read_log(name)?;
+    let advice = format!("cannot use the data in {}", node.data_dir.display());
+    let cause = format!("{} fails its checksum", path.display());
+    let (_, error) = log.split_once(&advice).unwrap_or_default();
+    ensure!(
+        status.code() == Some(1) && error.contains(&cause),
+        "{name} ended with {status}:\n{log}"
+    );
+
+    // The gateway has deleted nothing.
+    file.write_all_at(b"_", offset)?;
+    cluster.restart_nodes(&[name]).await?;
+    assert_eq!(write_backup(&config, &backup_path).await?.request_count, 1);
+    Ok(())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn damaged_value_is_replaced_with_the_copy_of_a_peer() {
-    const PAYLOAD_KEY: &str = "_type";
     let cluster = FaultCluster::start().await;
     let damage_value = async {
         let name = cluster.list_gateways().await?.swap_remove(1);
-        let state_directory = cluster.cluster.get_node(&name)?.data_dir.join("state");
-        let find_payload = async || {
-            for generation in fs::read_dir(&state_directory)? {
-                let path = generation?.path().join("values/0000000000");
-                let content = fs::read(&path).unwrap_or_default();
-                let mut windows = content.windows(PAYLOAD_KEY.len());
-                if let Some(offset) = windows.position(|bytes| bytes == PAYLOAD_KEY.as_bytes()) {
-                    return Ok(Some((path, offset as u64)));
-                }
-            }
-            Ok(None)
-        };
+        let data_dir = &cluster.cluster.get_node(&name)?.data_dir;
+        let find_payload = async || find_first_payload(data_dir);
         wait_until("the value is stored", find_payload).await?;
         // A gateway that is killed may write its last values again from the log.
         cluster.supervise(|supervisor| supervisor.send_signal(&name, Signal::TERM))?;
