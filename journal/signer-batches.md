@@ -88,4 +88,4 @@ Variants ran as different signers of one cluster, in backfills of 16 s. The last
 
 With both changes, two signers were at 29 and 30 MB two minutes after a backfill, beside an unchanged one at 65. The peak is the same.
 
-Not measured: a full pool scans its 4,096 nonces for each one that it evicts, on the reading thread. A coordinator that keeps requesting commitments can probably add tens of milliseconds to other rounds that way.
+A full pool scanned its 4,096 nonces for each one that it evicted, on the reading thread, so a coordinator that kept requesting commitments could delay other rounds. An index by offer number now finds the same nonce in logarithmic time, for one more map entry per offer. Neither the delay nor the index's cost was measured.

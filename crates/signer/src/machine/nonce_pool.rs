@@ -94,6 +94,8 @@ pub(super) struct NoncePool {
     /// The nonces that jobs are deriving.
     ordered_count: usize,
     offered: BTreeMap<WireCommitment, PooledNonce>,
+    /// The keys of `offered`, by offer number.
+    offer_order: BTreeMap<u64, WireCommitment>,
     /// Not offered yet. A reply takes its replacement from here and does not wait for arithmetic.
     reserve: Vec<PooledNonce>,
     /// No nonce of `offered` or `reserve` expires earlier.
@@ -231,7 +233,7 @@ impl NoncePool {
 
     /// N2: removes the nonce with both points of `commitment`.
     pub fn take_nonce(&mut self, commitment: &WireCommitment) -> Option<Nonce> {
-        (self.offered.remove(commitment).map(|entry| entry.nonce))
+        self.remove_offer(commitment)
             .or_else(|| self.replaced.take_nonce(commitment))
             .or_else(|| self.evicted.take_nonce(commitment))
     }
@@ -295,6 +297,7 @@ impl NoncePool {
             if let Some(expired_at) = self.expiry_check_at.filter(|at| *at <= now) {
                 let (mut replaced, evicted) =
                     (mem::take(&mut self.replaced), mem::take(&mut self.evicted));
+                self.offer_order.clear();
                 for (commitment, entry) in mem::take(&mut self.offered) {
                     replaced.insert_nonce(expired_at, commitment, entry.nonce);
                 }
@@ -349,19 +352,24 @@ impl NoncePool {
     /// most likely lost, and keeping it would starve the link.
     fn offer(&mut self, now: Duration, mut entry: PooledNonce) -> WireCommitment {
         if self.offered.len() >= MAX_POOL_SIZE
-            && let Some((&oldest, _)) = self
-                .offered
-                .iter()
-                .min_by_key(|(_, entry)| entry.offer_number)
-            && let Some(evicted) = self.offered.remove(&oldest)
+            && let Some((_, &oldest)) = self.offer_order.first_key_value()
+            && let Some(nonce) = self.remove_offer(&oldest)
         {
-            self.evicted.insert_nonce(now, oldest, evicted.nonce);
+            self.evicted.insert_nonce(now, oldest, nonce);
             self.evicted.keep_newest_nonces(MAX_POOL_SIZE);
         }
         entry.offer_number = self.offer_count;
         self.offer_count += 1;
         let commitment = entry.nonce.get_commitment();
+        self.offer_order.insert(entry.offer_number, commitment);
         self.offered.insert(commitment, entry);
+        debug_assert_eq!(self.offered.len(), self.offer_order.len());
         commitment
+    }
+
+    fn remove_offer(&mut self, commitment: &WireCommitment) -> Option<Nonce> {
+        let entry = self.offered.remove(commitment)?;
+        self.offer_order.remove(&entry.offer_number);
+        Some(entry.nonce)
     }
 }
