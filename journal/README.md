@@ -132,6 +132,7 @@ One entry for each key decision, with its options, figures and failures.
 | [transport](transport.md) | Links between nodes |
 | [upgrade](upgrade.md) | Upgrading a running 0.1.0 |
 | [value-log](value-log.md) | Requests leave the LSM tree |
+| [where-the-time-goes-with-batches](where-the-time-goes-with-batches.md) | Where the time goes with batches and classes |
 | [where-the-time-goes](where-the-time-goes.md) | Where the time goes at full size |
 | [witnesses](witnesses.md) | Signers and coordinators witness the log |
 | [zone-loss-on-many-machines](zone-loss-on-many-machines.md) | The zone-loss wave on 400 and 500 machines, with a profile |
