@@ -22,7 +22,7 @@ The next guess, an upload that waits for a dead gateway's timeout of 3 s, was wr
 1. The original reports have no time for each release, but `signed_count_by_second` shows when its 500 signatures arrived. The late ones were sent during the region's loss, from second 119 to 179, or in the 6 s after it. The cheater started at second 40, and the releases of the next 80 s were not late.
 2. In the lab's regions, every release during the loss went to gateway-0: 90 ms from the client and 140 ms from the leader. The leader itself was 60 ms away. A new client sends to its first URL before any probe has returned. It leaves a gateway that is silent for twice the best round trip, which
    moves it to its own region while that is up, but not from 90 to 60 ms. A body of over 256 KiB takes no shortcut (`Execution::check_attempts` in `crates/client/src/failover/mod.rs`).
-3. The lab's delays do not reach TCP. With [real packet delays](../experiments/delayed-tun/README.md), 100 groups, 300 requests/s, **no cheater and no pause**, releases during the loss took 3.8 to 5.1 s.
+3. The lab's delays do not reach TCP. With real packet delays (`experiments/delayed-tun/`), 100 groups, 300 requests/s, **no cheater and no pause**, releases during the loss took 3.8 to 5.1 s.
 
 `ss -ti`, sampled every 0.25 s, divides the release of 5.1 s:
 

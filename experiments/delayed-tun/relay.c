@@ -1,5 +1,5 @@
 // Usage: relay PID... Joins the network namespaces of five processes by TUN devices with fixed delays.
-// Site i has the address 10.77.0.(i + 1). SIGUSR1 toggles a partition of site 1.
+// Site i has the address 192.0.2.(i + 1). SIGUSR1 toggles a partition of site 1.
 #define _GNU_SOURCE
 #include <assert.h>
 #include <fcntl.h>

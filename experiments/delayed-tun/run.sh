@@ -6,9 +6,9 @@ trap 'kill ${labs[@]}; wait ${labs[@]}; kill $relay ${holders[@]}' EXIT
 run_in_site() { nsenter -n -t "${holders[$1]}" "${@:2}"; }
 for site in 0 1 2 3 4; do unshare -n sleep 300 & holders+=($!); done; sleep 0.3
 "$(dirname "$0")/relay" "${holders[@]}" & relay=$!; sleep 0.3
-printf '10.77.0.%s gateway coordinator\n' 1 2 3 > "$output/hosts"; echo '10.77.0.4 signer' >> "$output/hosts"
+printf '192.0.2.%s gateway coordinator\n' 1 2 3 > "$output/hosts"; echo '192.0.2.4 signer' >> "$output/hosts"
 for site in 0 1 2 3 4; do
-  host=10.77.0.$((site + 1))
+  host=192.0.2.$((site + 1))
   run_in_site $site sh -e -c "ip link set lo up; ip address add $host/24 dev tun0; ip link set tun0 mtu $mtu txqueuelen 10000 up" || exit
   $lab init --dir "$output/$site" --groups 100 --signers 15 --coordinators 6 --gateways 5 --seed 1 --hosts "$output/hosts" --host $host > /dev/null || exit
   [ $site = 4 ] && continue
@@ -21,7 +21,7 @@ run_load() {
     --history "$output/$1.jsonl" --timeout-s 15 --fresh-client-fraction 0.02 2>&1 | grep -Ei '^(latency|releases|error)'
 }
 kill -USR1 $relay; sleep 3
-(for _ in {1..60}; do date +%s.%N; run_in_site 0 ss -tin dst 10.77.0.5; run_in_site 4 ss -tin dst 10.77.0.1; sleep 0.2; done) > "$output/sockets.log" &
+(for _ in {1..60}; do date +%s.%N; run_in_site 0 ss -tin dst 192.0.2.5; run_in_site 4 ss -tin dst 192.0.2.1; sleep 0.2; done) > "$output/sockets.log" &
 run_load defaults
 cp "$output/4/cluster.json" "$output/cluster.json"
 python3 -c 'import json, sys; cluster = json.load(sys.stdin); urls = cluster["gateway_urls"]; urls.insert(0, urls.pop(2)); print(json.dumps(cluster))' \
