@@ -11,6 +11,7 @@ use std::{
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::Priority;
 use frostproof_replication::ProposalClass;
+use frostproof_store::CallerIdentity;
 use frostproof_store::pack_commands;
 use tokio::{
     sync::oneshot,
@@ -50,6 +51,7 @@ const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(30);
 #[derive(Clone)]
 pub(crate) struct SubmittingCall {
     pub caller: Caller,
+    pub identity: Arc<CallerIdentity>,
     pub call_size: CallSize,
     /// The end of the wait for results.
     pub deadline: Instant,
@@ -120,6 +122,7 @@ impl AcceptanceDriver {
             get_unix_ms(),
             &mut rand::rng(),
         );
+        submission.set_caller(&call.identity, reader);
         if let Err(problem) = self.state.check_edition(&manifest) {
             submission.reject_requests(&problem);
         }

@@ -12,6 +12,7 @@ mod authentication;
 mod barrier;
 mod body;
 mod call_memory;
+mod call_source;
 mod command_log;
 mod config;
 mod connection_monitor;

@@ -38,6 +38,7 @@ use tokio_util::{
 use crate::{
     authentication::Authenticator,
     call_memory::CallMemory,
+    call_source::PeerAddress,
     config::HttpConfig,
     connection_monitor::ConnectionMonitor,
     context::ApiContext,
@@ -198,7 +199,7 @@ impl Server {
             let (stream, address, permit) = listener.accept_connection().await;
             let server = self.clone();
             let connection = async move {
-                let serve = server.serve_connection(stream, &permit);
+                let serve = server.serve_connection(stream, PeerAddress(address.ip()), &permit);
                 if let Some(Err(error)) = permit.closing.run_until_cancelled(serve).await {
                     tracing::debug!(%address, %error, "HTTP connection failed");
                 }
@@ -210,6 +211,7 @@ impl Server {
     async fn serve_connection(
         &self,
         stream: TcpStream,
+        peer_address: PeerAddress,
         permit: &ConnectionPermit,
     ) -> Result<(), axum::BoxError> {
         // Registers the socket with this thread's runtime.
@@ -236,6 +238,7 @@ impl Server {
                 permit.mark_authenticated();
             }
             let mut request = request.map(Body::new);
+            request.extensions_mut().insert(peer_address);
             let has_body = !request.body().is_end_stream();
             let is_http1 = request.version() < Version::HTTP_2;
             let progress_callback =

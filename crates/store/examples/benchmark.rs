@@ -312,6 +312,7 @@ fn create_request(
         descriptor_hash: Hash::digest(group.as_bytes()),
         call_id: rng.random(),
         token_id: TOKEN_ID.to_owned(),
+        caller: None,
     };
     let header = RequestHeader {
         id: derive_request_id(&group, &key),

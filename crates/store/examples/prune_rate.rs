@@ -57,6 +57,7 @@ fn create_commands(sequence: u64) -> [Command; 2] {
             descriptor_hash: Hash([0; 32]),
             call_id: 0,
             token_id: "token".to_owned(),
+            caller: None,
         },
     };
     [accept, finish]

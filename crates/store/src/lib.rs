@@ -24,6 +24,7 @@ mod reader;
 mod recent_requests;
 mod records;
 mod request_lookup;
+mod request_origin;
 mod request_tables;
 mod retention;
 mod running_time;
@@ -58,6 +59,7 @@ pub use packed_commands::{pack_commands, pack_responses, unpack_command, unpack_
 pub use reader::StoreReader;
 pub use records::*;
 pub use request_lookup::RequestSummary;
+pub use request_origin::{CallerIdentity, RequestOrigin};
 pub use retention::{MAX_PRUNE_COUNT, RetentionPeriod, RetentionPolicy};
 pub use running_time::{LocalRunningTime, MAX_TICK_MS};
 pub use segments::{

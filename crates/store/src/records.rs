@@ -9,6 +9,8 @@ use frostproof_protocol::{
 };
 pub use frostproof_protocol::{RefusalCode, derive_request_id};
 
+use crate::RequestOrigin;
+
 /// The immutable fields of a request, without its statement.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RequestHeader {
@@ -27,16 +29,6 @@ pub struct RequestHeader {
 pub struct Request {
     pub header: RequestHeader,
     pub statement: Statement,
-}
-
-/// What command version 2 adds to the header.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RequestOrigin {
-    /// The descriptor that the authorization covers.
-    pub descriptor_hash: Hash,
-    /// Random. It tells a command that was committed twice from two calls with equal content.
-    pub call_id: u64,
-    pub token_id: String,
 }
 
 /// A value of the header table: the header, and then the origin if the request has one.

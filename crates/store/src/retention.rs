@@ -88,7 +88,11 @@ impl Tombstone {
         };
         Some(Self {
             header: header.clone(),
-            origin: origin.cloned(),
+            origin: origin.map(|origin| RequestOrigin {
+                // Retention deletes claims and addresses.
+                caller: None,
+                ..origin.clone()
+            }),
             code,
             finished_at_unix_ms: outcome.finished_at_unix_ms,
         })

@@ -40,6 +40,7 @@ fn create_origin(descriptor_marker: u8) -> RequestOrigin {
         descriptor_hash: Hash([descriptor_marker; 32]),
         call_id: 1,
         token_id: "token".to_owned(),
+        caller: None,
     }
 }
 

@@ -132,6 +132,7 @@ impl ProposalQueue {
             && let Some(request) = self.pop_request(lane)
         {
             size_bytes += HEADER_BYTES + request.fields.statement.get_size_bytes();
+            size_bytes += (request.caller.as_ref()).map_or(0, |caller| caller.get_claim_bytes());
             requests.push(request);
         }
         let reservation = self.lanes[lane as usize].window.reserve_bytes(size_bytes);
@@ -190,6 +191,7 @@ impl Proposal {
                 fields,
                 statement_hash,
                 token,
+                caller,
                 call_id,
                 accepted_at_unix_ms,
                 ..
@@ -215,6 +217,7 @@ impl Proposal {
                     descriptor_hash: group.descriptor_hash,
                     call_id,
                     token_id: token.id.clone(),
+                    caller,
                 },
                 group,
                 is_stored: is_large_payload

@@ -7,7 +7,7 @@ use frostproof_protocol::{
     Authorization, Canonical, Group, Hash, Manifest, Name, Priority, PublicKey, RequestId,
     RequesterSignature, Signature, SigningKey, get_public_key, verify_signature,
 };
-use frostproof_store::{StoreReader, TokenRecord, derive_request_id};
+use frostproof_store::{CallerIdentity, StoreReader, TokenRecord, derive_request_id};
 use rand::{Rng, RngExt};
 
 use super::look_up::WaitingRequest;
@@ -51,6 +51,7 @@ pub(super) struct ValidRequest {
     pub fields: NewRequest,
     pub statement_hash: Hash,
     pub token: Arc<TokenRecord>,
+    pub caller: Option<Arc<CallerIdentity>>,
     pub call_id: u64,
     pub accepted_at_unix_ms: u64,
 }
@@ -142,6 +143,7 @@ impl Submission {
                     fields,
                     statement_hash,
                     token: token.clone(),
+                    caller: None,
                     call_id,
                     accepted_at_unix_ms: unix_ms,
                 })
@@ -158,6 +160,15 @@ impl Submission {
         Self {
             token_hash: token.token_hash,
             requests: requests.into_iter().map(check_request).collect(),
+        }
+    }
+
+    /// Has no effect below command version 4, since release 0.3.0 could not read the commands.
+    pub(crate) fn set_caller(&mut self, caller: &Arc<CallerIdentity>, reader: &StoreReader) {
+        if reader.get_command_version() >= 4 {
+            (self.requests.iter_mut().flatten())
+                .flat_map(|submitted| &mut submitted.request)
+                .for_each(|request| request.caller = Some(caller.clone()));
         }
     }
 

@@ -20,6 +20,7 @@ use crate::{
     acceptance::CallSize,
     acceptance_driver::SubmittingCall,
     authentication::{Caller, Submitter},
+    call_source::CallSource,
     extract::{Query, WaitQuery},
     jobs::JobClass,
     json_writer::write_json,
@@ -96,12 +97,14 @@ pub(super) async fn submit_batch(
     State(parts): State<Arc<SubmissionParts>>,
     State(metrics): State<ApiMetrics>,
     submitter: Submitter,
+    source: CallSource,
     _: RecordedCall,
     query: Result<Query<WaitQuery>, Problem>,
     body: Body,
 ) -> Result<Response, Problem> {
-    let submit =
-        async |caller: &Caller| process_batch(parts, metrics, caller.clone(), query?.0, body).await;
+    let submit = async |caller: &Caller| {
+        process_batch(parts, metrics, caller.clone(), source, query?.0, body).await
+    };
     let (chunks, backfill_permit) = submitter.run(submit).await?;
     if chunks.is_empty() {
         submitter.confirm_token().await?;
@@ -156,6 +159,7 @@ async fn process_batch(
     parts: Arc<SubmissionParts>,
     metrics: ApiMetrics,
     caller: Caller,
+    source: CallSource,
     query: WaitQuery,
     body: Body,
 ) -> Result<(Vec<EncodedChunk>, Option<Arc<MemoryPermit>>), Problem> {
@@ -201,6 +205,7 @@ async fn process_batch(
         parts,
         metrics,
         call: SubmittingCall {
+            identity: source.identify_caller(&caller),
             caller,
             call_size,
             deadline,

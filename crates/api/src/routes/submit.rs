@@ -16,6 +16,7 @@ use crate::{
     authentication::{Caller, Submitter},
     body::BodyReader,
     call_memory::CallMemory,
+    call_source::CallSource,
     extract::{Path, Query, WaitQuery},
     jobs::{JobClass, Jobs},
     local_state::LocalState,
@@ -60,9 +61,11 @@ pub(crate) struct SubmissionParts {
         (status = 403), (status = 404), (status = 413), (status = 422), (status = 429),
     ),
 )]
+#[expect(clippy::too_many_arguments, reason = "each is an extractor")]
 pub(super) async fn submit_request(
     State(parts): State<Arc<SubmissionParts>>,
     submitter: Submitter,
+    source: CallSource,
     _: RecordedCall,
     group: Result<Path<String>, Problem>,
     query: Result<Query<WaitQuery>, Problem>,
@@ -70,7 +73,7 @@ pub(super) async fn submit_request(
     body: Body,
 ) -> Result<Response, Problem> {
     let submit = async |caller: &Caller| {
-        process_request(&parts, caller, group?.0, query?.0, &headers, body).await
+        process_request(&parts, caller, source, group?.0, query?.0, &headers, body).await
     };
     submitter.run(submit).await
 }
@@ -78,6 +81,7 @@ pub(super) async fn submit_request(
 async fn process_request(
     parts: &SubmissionParts,
     caller: &Caller,
+    source: CallSource,
     group: String,
     query: WaitQuery,
     headers: &HeaderMap,
@@ -96,6 +100,7 @@ async fn process_request(
     );
     let mut call = SubmittingCall {
         caller: caller.clone(),
+        identity: source.identify_caller(caller),
         call_size,
         deadline,
         backfill_permit: None,

@@ -236,6 +236,7 @@ impl Harness {
                 descriptor_hash: group.descriptor_hash,
                 call_id: 0,
                 token_id: String::new(),
+                caller: None,
             });
         let request = Arc::new(Request { header, statement });
         self.commit_command(match origin {

@@ -200,6 +200,7 @@ impl<'a> History<'a> {
             descriptor_hash: *descriptor_hash,
             call_id: rng.random(),
             token_id: "0".repeat(16),
+            caller: None,
         };
         (Request { header, statement }, origin, outcome)
     }

@@ -73,6 +73,7 @@ impl Workload {
         let token_id = format!("token-{}", self.rng.random_range(0..2));
         let origin = RequestOrigin {
             token_id,
+            caller: None,
             ..create_origin(1)
         };
         self.push_command(Command::Accept { request, origin });
