@@ -215,7 +215,7 @@ impl SegmentMaintenance {
         };
         if let Some(archive) = &segments.archive {
             archivable_records.sort_by_key(|record| record.number);
-            self.archive_oldest(archive, archivable_records, &mut report)?;
+            self.archive_oldest(archive, archivable_records, recorded_count, &mut report)?;
         }
         Ok(report)
     }
@@ -224,6 +224,7 @@ impl SegmentMaintenance {
         &self,
         archive: &Archive,
         mut records: Vec<SegmentRecord>,
+        recorded_count: u64,
         report: &mut MaintenanceReport,
     ) -> io::Result<()> {
         let segments = &self.segments;
@@ -241,6 +242,12 @@ impl SegmentMaintenance {
         // A damaged file waits for its repair. A damaged object is replaced here, once a copy has arrived.
         records.retain(|record| !damaged_files.contains(&(record.number, FileKind::Data)));
         records.truncate(MAX_ARCHIVED_PER_PASS);
+        let durable_count = segments.durable_recorded_count.load(Ordering::Relaxed);
+        if (records.last()).is_some_and(|newest| newest.number >= durable_count) {
+            // Otherwise a start after a crash would write the archived files again.
+            self.backend.create_view().persist()?;
+            (segments.durable_recorded_count).store(recorded_count, Ordering::Relaxed);
+        }
         let result = run_in_parallel(&records, |record| segments.archive_segment(record));
         report.archive_error = report.archive_error.take().or(result.err());
         let moved_count = records

@@ -19,7 +19,7 @@ use std::{
     path::Path,
     sync::{
         Mutex, MutexGuard,
-        atomic::{AtomicBool, AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering},
     },
 };
 
@@ -57,6 +57,8 @@ pub struct SegmentStore {
     damaged_files: Mutex<BTreeSet<(u64, FileKind)>>,
     /// Whether files or records have changed since the last maintenance.
     is_changed: AtomicBool,
+    /// The records below this number survive a crash.
+    durable_recorded_count: AtomicU64,
 }
 
 /// Whether a read may wait for the object store.
@@ -113,6 +115,7 @@ impl SegmentStore {
             cache: Cache::with_weighter(block_count, BLOCK_CACHE_BYTES, ByteWeighter),
             damaged_files: Mutex::default(),
             is_changed: AtomicBool::new(true),
+            durable_recorded_count: AtomicU64::default(),
         })
     }
 

@@ -275,3 +275,19 @@ fn truncated_object_counts_as_damaged() {
     let damaged_keys = SegmentMaintenance::new(&store).list_damaged_keys().unwrap();
     assert_eq!(damaged_keys.len(), 1);
 }
+
+#[test]
+fn segment_is_archived_only_once_its_record_is_durable() {
+    let (workload, objects) = (Workload::with_segments(100), Arc::new(InMemory::new()));
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = Store::open_with_archive(directory.path(), create_archive(&objects)).unwrap();
+    workload.catch_up(&mut store, 10, INCARNATION);
+    fs::remove_dir_all(
+        directory
+            .path()
+            .join("generation-0/index/keyspaces/1/tables"),
+    )
+    .unwrap();
+    assert!(SegmentMaintenance::new(&store).run_pass().is_err());
+    assert_eq!(list_objects(&objects), []);
+}
