@@ -9,7 +9,10 @@ use std::{
 };
 
 use frostproof_protocol::{Hash, json::parse_json};
-use rustix::process::{getegid, geteuid, getgroups};
+use rustix::{
+    fs::fgetxattr,
+    process::{getegid, geteuid, getgroups},
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use sha2::{Digest, Sha256};
 use zeroize::Zeroizing;
@@ -48,7 +51,8 @@ pub fn read_file(path: &Path, access: Access, max_bytes: u64) -> Result<Vec<u8>>
         let mut group_ids = getgroups().with_path(path)?.into_iter().chain([getegid()]);
         let is_in_group = group_ids.any(|id| id.as_raw() == metadata.gid());
         ensure!(
-            is_private_mode(mode, metadata.uid() == geteuid().as_raw(), is_in_group),
+            is_private_mode(mode, metadata.uid() == geteuid().as_raw(), is_in_group)
+                || has_private_acl(&file),
             path.display(),
             "the file holds secrets, but its mode {mode:04o} gives other users access; run chmod 600 on it, or give it mode 0440 and a group of this process"
         );
@@ -76,6 +80,29 @@ fn is_private_mode(mode: u32, is_owner: bool, is_in_group: bool) -> bool {
         0o040 => is_in_group && (mode == 0o440 || !is_owner),
         _ => false,
     }
+}
+
+/// Whether an access control list admits only the owner and this process's user, as systemd's
+/// `LoadCredential=` sets it. The mode's group bits are then the list's mask, and grant nothing.
+fn has_private_acl(file: &File) -> bool {
+    // The layout of Linux's `posix_acl_xattr.h`: a version, then a tag, permissions and an id for each entry.
+    const OWNER_TAG: u16 = 0x01;
+    const USER_TAG: u16 = 0x02;
+    const MASK_TAG: u16 = 0x10;
+    let mut buffer = [0; 512];
+    let length = fgetxattr(file, "system.posix_acl_access", &mut buffer).unwrap_or(0);
+    let [2, 0, 0, 0, entries @ ..] = &buffer[..length] else {
+        return false;
+    };
+    entries
+        .as_chunks::<8>()
+        .0
+        .iter()
+        .all(|entry| match u16::from_le_bytes([entry[0], entry[1]]) {
+            OWNER_TAG | MASK_TAG => true,
+            USER_TAG if entry[4..] == geteuid().as_raw().to_le_bytes() => true,
+            _ => entry[2..4] == [0, 0],
+        })
 }
 
 /// Reads a JSON file whose `version` must be [`FILE_VERSION`].
@@ -348,6 +375,28 @@ mod tests {
             let refuse_chown = |_, _, _| Err(io::ErrorKind::PermissionDenied.into());
             let result = set_access(&file, Access::Public, Some(&previous), refuse_chown);
             assert_eq!(result.is_ok(), expected, "{mode:o}: {result:?}");
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn acl_of_a_secret_may_name_only_the_user_of_the_process() {
+        let own_id = geteuid().as_raw();
+        for (user_id, group_permissions, expected) in [
+            (own_id, 0, true),
+            (own_id + 1, 0, false),
+            (own_id, 4, false),
+        ] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let mut acl = vec![2, 0, 0, 0];
+            let entries = [(1, 6), (2, 4), (4, group_permissions), (0x10, 4), (0x20, 0)];
+            for (tag, permissions) in entries {
+                acl.extend([tag, 0, permissions, 0]);
+                acl.extend(user_id.to_le_bytes());
+            }
+            let flags = rustix::fs::XattrFlags::empty();
+            rustix::fs::fsetxattr(&file, "system.posix_acl_access", &acl, flags).unwrap();
+            assert_eq!(read_file(file.path(), Access::Secret, 1).is_ok(), expected);
         }
     }
 
