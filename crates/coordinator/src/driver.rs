@@ -51,6 +51,7 @@ const MIN_TRANSFER_TIME: Duration = Duration::from_millis(200);
 
 /// Runs a coordinator until SIGTERM or SIGINT. SIGHUP reloads the manifest.
 pub fn run(config: Config, hooks: impl Hooks<Coordinator>) -> anyhow::Result<()> {
+    frostproof_node::defer_reloads();
     init_logging(&config.log);
     config.scheduling.validate()?;
     disable_core_dumps().context("cannot disable core dumps")?;

@@ -34,7 +34,8 @@ pub use link_table::{EncodedMessage, LinkTable, PeerEvent};
 pub use logging::{LogConfig, LogFormat, LogLevel, init_logging, report_exit_error};
 pub use metrics::{METRICS_CONTENT_TYPE, MetricsServer, encode_metrics, serve_metrics};
 pub use process::{
-    ReloadSignal, disable_core_dumps, raise_open_file_limit, restart_process, wait_for_shutdown,
+    ReloadSignal, defer_reloads, disable_core_dumps, raise_open_file_limit, restart_process,
+    wait_for_shutdown,
 };
 pub use token_bucket::TokenBucket;
 pub use vm_generation::{GenerationRng, VmGeneration};

@@ -52,8 +52,8 @@ pub fn restart_process() -> ! {
     if HAS_SHUTDOWN_SIGNAL.load(Ordering::SeqCst) {
         process::exit(0);
     }
-    // `exec` resets the handler and keeps the mask, so a SIGHUP stays pending until `ReloadSignal::install`.
-    let _ = SigSet::from(SIGHUP).thread_block();
+    // `exec` resets the handler and keeps the mask.
+    defer_reloads();
     // The program's own path fails once an upgrade has replaced the file.
     let mut arguments = env::args_os();
     let error = Command::new("/proc/self/exe")
@@ -64,12 +64,18 @@ pub fn restart_process() -> ! {
     process::exit(1);
 }
 
-/// The stream of SIGHUP signals. Install it early: until then SIGHUP terminates the process.
+/// Keeps a SIGHUP pending until [`ReloadSignal::install`], where it would terminate the process.
+/// Call it before the first thread starts.
+pub fn defer_reloads() {
+    (SigSet::from(SIGHUP).thread_block()).expect("SIGHUP can be blocked");
+}
+
+/// The stream of SIGHUP signals.
 #[derive(Debug)]
 pub struct ReloadSignal(Signal);
 
 impl ReloadSignal {
-    /// Call it on a thread that does not end: after [`restart_process`], only that thread and those
+    /// Call it on a thread that does not end: after [`defer_reloads`], only that thread and those
     /// that it spawns receive SIGHUP.
     ///
     /// # Panics

@@ -71,6 +71,7 @@ const MIN_VERIFICATION_THREADS: usize = 4;
 
 /// Runs a gateway until SIGTERM or SIGINT. SIGHUP reloads the manifest and the HTTPS certificate.
 pub fn run(config: Config, hooks: impl Hooks<Gateway>) -> anyhow::Result<()> {
+    frostproof_node::defer_reloads();
     init_logging(&config.log);
     disable_core_dumps().context("cannot disable core dumps")?;
     raise_open_file_limit().context("cannot raise the open file limit")?;

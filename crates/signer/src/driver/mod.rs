@@ -52,6 +52,7 @@ const RELOAD_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Runs a signer until SIGTERM or SIGINT. SIGHUP reloads the manifest, shares, approvals and policy.
 pub fn run(config: Config, hooks: impl Hooks<Signer>) -> anyhow::Result<()> {
     heap::disable_fast_bins();
+    frostproof_node::defer_reloads();
     init_logging(&config.log);
     config.validate()?;
     disable_core_dumps().context("cannot disable core dumps")?;

@@ -326,6 +326,10 @@ async fn declines_when_the_policy_hook_times_out_or_is_missing() {
             "timeout_ms (50)",
         ),
         ("program = 'missing'", "cannot start the program"),
+        (
+            "program = 'missing'",
+            "policy.hook.program cannot be executed",
+        ),
     ] {
         let mut cluster = Cluster::start(&format!("policy.hook = {{ {settings} }}")).await;
         assert_eq!(
@@ -334,6 +338,21 @@ async fn declines_when_the_policy_hook_times_out_or_is_missing() {
         );
         cluster.wait_for_log(cause).await;
     }
+}
+
+#[tokio::test]
+#[ignore = "needs strace"]
+async fn survives_a_sighup_that_a_stock_tool_injects_during_the_start() {
+    let mut cluster = Cluster::create("");
+    let mut command = tokio::process::Command::new("strace");
+    // With `-D`, the signer is the child that the test ends.
+    command
+        .args(["-D", "--trace=flock", "--inject=flock:signal=HUP:when=1"])
+        .arg(&cluster.program)
+        .arg("--config")
+        .arg(cluster.get_path("signer.toml"));
+    cluster.spawn_command(&mut command);
+    cluster.wait_for_log("signer started").await;
 }
 
 #[cfg(target_os = "linux")]
