@@ -9,6 +9,7 @@ use frostproof_provision::files::{Access, read_file};
 use rustls::{
     ServerConfig,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    server::ParsedCertificate,
 };
 use tokio_rustls::TlsAcceptor;
 
@@ -47,9 +48,12 @@ fn load_acceptor(files: &TlsFiles) -> Result<TlsAcceptor, ServeError> {
         Access::Public,
         |pem| {
             let chain: Vec<_> = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?;
-            if chain.is_empty() {
-                return Err("the file contains no PEM certificate".into());
-            }
+            let leaf = chain
+                .first()
+                .ok_or("the file contains no PEM certificate")?;
+            ParsedCertificate::try_from(leaf).map_err(|error| {
+                format!("the first certificate is damaged or has X.509 version 1; issue it with a subjectAltName extension, which makes it version 3 ({error})")
+            })?;
             Ok(chain)
         },
     )?;
@@ -63,10 +67,14 @@ fn load_acceptor(files: &TlsFiles) -> Result<TlsAcceptor, ServeError> {
                 reason = "ring lacks post-quantum key exchange, but needs only a C compiler"
             )]
             let provider = Arc::new(rustls::crypto::ring::default_provider());
+            let key = PrivateKeyDer::from_pem_slice(pem)?;
+            (provider.key_provider.load_private_key(key.clone_key())).map_err(|_| {
+                "the key is damaged or of an unsupported type, such as P-521 or Ed448; expected P-256, P-384, Ed25519, or RSA of 2,048 to 4,096 bits"
+            })?;
             Ok(ServerConfig::builder_with_provider(provider)
                 .with_safe_default_protocol_versions()?
                 .with_no_client_auth()
-                .with_single_cert(chain, PrivateKeyDer::from_pem_slice(pem)?)?)
+                .with_single_cert(chain, key)?)
         },
     )?;
     config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];

@@ -9,6 +9,7 @@ use reqwest::{
     Method, Url,
     header::{CONTENT_TYPE, HeaderMap, HeaderValue, RETRY_AFTER},
 };
+use rustls::CertificateError;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -322,7 +323,8 @@ impl Gateways {
                 return AttemptOutcome::TimedOut;
             }
             Err(SendError::Http(error)) => {
-                let (is_timeout, is_untrusted) = (error.is_timeout(), is_certificate_error(&error));
+                let (is_timeout, is_untrusted) =
+                    (error.is_timeout(), find_certificate_error(&error).is_some());
                 let cause = format!("{url}: {}", describe_error(&error.without_url()));
                 if is_untrusted {
                     failures.certificate_causes.insert(index, cause.clone());
@@ -471,6 +473,13 @@ pub(crate) fn create_header_value(name: &str, value: &str) -> Result<HeaderValue
 }
 
 pub(crate) fn describe_error(error: &reqwest::Error) -> String {
+    if let Some(
+        CertificateError::UnsupportedSignatureAlgorithmContext { .. }
+        | CertificateError::UnsupportedSignatureAlgorithmForPublicKeyContext { .. },
+    ) = find_certificate_error(error)
+    {
+        return "an authority signed the certificate chain with an unsupported algorithm, such as P-521, ECDSA with SHA-512, or SHA-1; expected RSA with SHA-2, P-256 or P-384 with SHA-256 or SHA-384, or Ed25519".to_owned();
+    }
     let causes = iter::successors(error.source(), |&cause| cause.source());
     match causes.last() {
         Some(root_cause) => format!("{error}: {root_cause}"),
@@ -478,7 +487,7 @@ pub(crate) fn describe_error(error: &reqwest::Error) -> String {
     }
 }
 
-fn is_certificate_error(error: &reqwest::Error) -> bool {
+fn find_certificate_error(error: &reqwest::Error) -> Option<&CertificateError> {
     // `io::Error::source` skips the error that it wraps, so that one is unwrapped explicitly.
     let mut causes = iter::successors(error.source(), |&cause| {
         match cause.downcast_ref::<io::Error>() {
@@ -486,10 +495,8 @@ fn is_certificate_error(error: &reqwest::Error) -> bool {
             None => cause.source(),
         }
     });
-    causes.any(|cause| {
-        matches!(
-            cause.downcast_ref(),
-            Some(rustls::Error::InvalidCertificate(_))
-        )
+    causes.find_map(|cause| match cause.downcast_ref() {
+        Some(rustls::Error::InvalidCertificate(error)) => Some(error),
+        _ => None,
     })
 }

@@ -65,6 +65,51 @@ async fn serves_https_and_reloads_certificate() {
 }
 
 #[tokio::test]
+async fn names_the_file_and_the_property_of_an_unsupported_certificate() {
+    const VERSION_1_CERTIFICATE: &str = "-----BEGIN CERTIFICATE-----
+MIIBIzCByQIULhE4g7CF3t2JDqwiY+FjQ7FZ2+gwCgYIKoZIzj0EAwIwFDESMBAG
+A1UEAwwJbG9jYWxob3N0MB4XDTI3MDExMDEwMzczMVoXDTI3MDExMTEwMzczMVow
+FDESMBAGA1UEAwwJbG9jYWxob3N0MFkwEwYHKoZIzj0CAQYIKoZIzj0DAQcDQgAE
+7A2hXjr3xwTa5NHtt459on9mJo8cYkaHXqrln5tTZqlbYNQTIw07mfDYAddOas7C
+lAXdgWums4U2ruapzYfKLjAKBggqhkjOPQQDAgNJADBGAiEAvoq8Fl/SwiF+08Em
+CrXcZ0XuQ2ITk/5cX9kO5G5LnU4CIQC2zl36miY4NIm3v4aPbyWaBWxUUOeFiXKo
+Yb0MEC+BiQ==
+-----END CERTIFICATE-----
+";
+    const UNKNOWN_KEY: &str = "-----BEGIN PRIVATE KEY-----\nMAA=\n-----END PRIVATE KEY-----\n";
+    let directory = tempfile::tempdir().unwrap();
+    let files = TlsFiles {
+        certificate_file: directory.path().join("chain.pem"),
+        key_file: directory.path().join("key.pem"),
+    };
+    for (path, content, setting, cause) in [
+        (
+            &files.certificate_file,
+            VERSION_1_CERTIFICATE,
+            "certificate_file",
+            "version 1",
+        ),
+        (&files.key_file, UNKNOWN_KEY, "key_file", "P-521"),
+    ] {
+        write_certificate(&files);
+        fs::write(path, content).unwrap();
+        let config = HttpConfig {
+            listen: ([127, 0, 0, 1], 0).into(),
+            options: HttpOptions {
+                tls: Some(files.clone()),
+                ..Default::default()
+            },
+        };
+        let result = Cluster::new().start_gateway(0, config).await;
+        let message = result.err().unwrap().to_string();
+        assert!(
+            message.contains(setting) && message.contains(cause),
+            "{message}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn refuses_plain_http_beyond_loopback() {
     // The check precedes the bind, so no socket is opened.
     let config = HttpConfig {

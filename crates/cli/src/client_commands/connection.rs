@@ -1,6 +1,6 @@
 //! The options that say how to reach the gateways.
 
-use std::{path::PathBuf, time::Duration};
+use std::{ffi::OsString, path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
 use frostproof_client::{Client, ClientOptions};
@@ -21,7 +21,7 @@ pub struct Connection {
     token: Option<String>,
     /// PEM certificates to trust instead of the system's
     #[arg(long, env = "FROSTPROOF_CA_FILE", value_name = "FILE")]
-    ca_file: Option<PathBuf>,
+    ca_file: Option<OsString>,
     /// Give up after this long [default: 600 for signing, 120 for setup, 15 for each look-up]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
     timeout_seconds: Option<u64>,
@@ -62,7 +62,10 @@ impl Connection {
             !options.gateway_urls.is_empty(),
             "no gateway is given: set FROSTPROOF_URL or pass --url"
         );
-        options.ca_file = self.ca_file.clone();
+        // CI systems export a secret that is not set as an empty string.
+        options.ca_file = (self.ca_file.clone())
+            .filter(|path| !path.is_empty())
+            .map(PathBuf::from);
         options.lookup_timeout = Duration::from_secs(self.timeout_seconds.unwrap_or(15));
         Ok(options)
     }

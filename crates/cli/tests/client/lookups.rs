@@ -212,3 +212,26 @@ fn look_ups_explain_a_stall() {
         output.contains("cannot sign") && output.matches("  offline  2").count() == 5
     });
 }
+
+#[test]
+#[ignore = "needs openssl"]
+fn unsupported_authority_of_the_stock_tool_is_named() {
+    let mut shell = crate::support::Shell::start();
+    shell.run(
+        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-521 -nodes -keyout ca.key -subj /CN=CA -out ca.pem
+        openssl req -new -newkey rsa:2048 -nodes -keyout key -subj /CN=gateway -addext subjectAltName=IP:127.0.0.1 -out request
+        openssl x509 -req -in request -copy_extensions copy -CA ca.pem -CAkey ca.key -sha512 -out certificate",
+    );
+    let get_path = |name| shell.get_directory().join(name).display().to_string();
+    let harness = start_with_https(get_path("certificate"), get_path("key"));
+    let output = harness.run_command(&format!("groups --ca-file {}", get_path("ca.pem")), 1);
+    assert_contains(&output.stderr, "unsupported algorithm, such as P-521");
+}
+
+#[test]
+fn empty_ca_file_variable_is_unset() {
+    let harness = Harness::start_default();
+    let mut command = harness.create_command("groups");
+    let output = command.env("FROSTPROOF_CA_FILE", "").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
