@@ -16,6 +16,7 @@ use std::{ffi::OsString, process::ExitCode};
 pub use allocator::RoleAllocator;
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
+use client_commands::signing_programs::find_signing_program;
 
 /// Threshold signing for package registries, with provable exclusion of cheating members.
 #[derive(Parser)]
@@ -46,16 +47,19 @@ enum Command {
 
 /// Runs the command line `arguments`, whose first item is the program name.
 pub fn run_from(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitCode {
-    run_command(Arguments::parse_from(arguments).command).unwrap_or_else(|error| {
+    run_program(arguments.into_iter().map(Into::into).collect()).unwrap_or_else(|error| {
         frostproof_node::report_exit_error(&error);
         ExitCode::FAILURE
     })
 }
 
-fn run_command(command: Command) -> Result<ExitCode> {
+fn run_program(arguments: Vec<OsString>) -> Result<ExitCode> {
     // Most commands read a key, a key share or a token.
     frostproof_node::disable_core_dumps().context("cannot disable core dumps")?;
-    let exit_code = match command {
+    if let Some(run_signing_program) = find_signing_program(&arguments) {
+        return run_signing_program(arguments).map(|()| ExitCode::SUCCESS);
+    }
+    let exit_code = match Arguments::parse_from(arguments).command {
         Command::Dev(command) => command.run(),
         Command::Node(command) => command.run(),
         Command::Client(command) => command.run(),

@@ -23,7 +23,9 @@ pub use content::FileContent;
 pub use dsse::{DsseEnvelope, DsseSignature, build_dsse_envelope};
 pub use hash_algorithm::HashAlgorithm;
 pub use in_toto::{IN_TOTO_PAYLOAD_TYPE, RELEASE_PREDICATE_TYPE};
-pub use openpgp::OPENPGP_KEY_UNIX_SECONDS;
+pub use openpgp::{
+    OPENPGP_KEY_UNIX_SECONDS, compute_openpgp_fingerprint, encode_openpgp_signature,
+};
 pub use public_key::{
     KeyFormat, PublicKeyError, compute_key_id, encode_public_key, parse_public_key,
 };

@@ -67,7 +67,7 @@ pub(crate) fn encode_file(
     key: &PublicKey,
     signature: &Signature,
 ) -> String {
-    let packet = encode_signature_packet(statement, key, signature);
+    let packet = encode_openpgp_signature(statement, key, signature);
     match statement {
         OpenpgpStatement::Detached(_) => encode_armor(SIGNATURE_LABEL, &packet),
         OpenpgpStatement::Cleartext(document) => {
@@ -81,13 +81,19 @@ pub(crate) fn encode_file(
     }
 }
 
-/// The issuer is in the unhashed area, so that the message does not depend on the key.
-pub(crate) fn encode_signature_packet(
+/// Its last 8 bytes are the key id.
+pub fn compute_openpgp_fingerprint(key: &PublicKey) -> [u8; 20] {
+    Sha1::digest(encode_hashed_key(key)).into()
+}
+
+/// Returns the binary signature packet. The issuer is in its unhashed area, so that the message
+/// does not depend on the key.
+pub fn encode_openpgp_signature(
     statement: &OpenpgpStatement,
     key: &PublicKey,
     signature: &Signature,
 ) -> Vec<u8> {
-    let fingerprint = Sha1::digest(encode_hashed_key(key));
+    let fingerprint = compute_openpgp_fingerprint(key);
     let issuer = [
         &ISSUER_FINGERPRINT_SUBPACKET[..],
         &fingerprint,

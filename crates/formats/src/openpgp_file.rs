@@ -5,7 +5,7 @@ use itertools::Itertools;
 
 use crate::{
     armor::*,
-    openpgp::{compute_message, encode_signature_packet, parse_key_body, parse_signature_body},
+    openpgp::{compute_message, encode_openpgp_signature, parse_key_body, parse_signature_body},
     signature_file::{MAX_SIGNATURE_COUNT, trim_text},
 };
 
@@ -188,7 +188,7 @@ impl OpenpgpFile {
         key: &PublicKey,
         signature: &Signature,
     ) -> Self {
-        let bytes = encode_signature_packet(statement, key, signature);
+        let bytes = encode_openpgp_signature(statement, key, signature);
         let packet = Packet::read(&mut &bytes[..]).expect("an encoded packet is complete");
         let mut file = self.replace_packet(index, &packet);
         if let (Some(cleartext), OpenpgpStatement::Cleartext(document)) =

@@ -1,6 +1,10 @@
 //! The options that pin a group key.
 
-use std::{collections::HashMap, path::PathBuf, sync::Arc};
+use std::{
+    collections::HashMap,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result};
 use frostproof_formats::parse_public_key;
@@ -49,10 +53,8 @@ impl KeyPin {
 
     pub fn load_key(&self, group_id: Option<&Name>) -> Result<Pinned> {
         if let Some(path) = &self.public_key {
-            let bytes = read_file(path, Access::Public, MAX_KEY_FILE_BYTES)?;
-            let key = parse_public_key(bytes).with_context(|| path.display().to_string())?;
             return Ok(Pinned {
-                key: Some(key),
+                key: Some(read_public_key(path)?),
                 group: None,
             });
         }
@@ -67,4 +69,9 @@ impl KeyPin {
             group: Some(group),
         })
     }
+}
+
+pub fn read_public_key(path: &Path) -> Result<PublicKey> {
+    let bytes = read_file(path, Access::Public, MAX_KEY_FILE_BYTES)?;
+    parse_public_key(bytes).with_context(|| path.display().to_string())
 }

@@ -9,12 +9,12 @@ use std::{
 };
 
 use anyhow::Result;
-use frostproof_client::{Client, SignRequest};
+use frostproof_client::SignRequest;
 use frostproof_formats::{
     DatedSignature, ExistingSignature, FILE_NAMESPACE, HashAlgorithm, OPENPGP_KEY_UNIX_SECONDS,
     create_openpgp_statement, create_statement, validate_statement,
 };
-use frostproof_protocol::{Format, Hash, Name, PublicKey, SigningKey, Statement};
+use frostproof_protocol::{Format, Name, PublicKey, Statement};
 use frostproof_provision::map_in_parallel;
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::{
@@ -25,6 +25,7 @@ use tokio::{
 use super::{
     connection::Connection,
     file_selection::{SelectedFile, select_files},
+    group_client::GroupClient,
     group_key::KeyPin,
     input_file::{GivenDigest, InputFile},
     output::OutputOptions,
@@ -77,14 +78,6 @@ pub struct Arguments {
     connection: Connection,
 }
 
-/// What a run knows about its group.
-struct GroupContext {
-    id: Name,
-    key: PublicKey,
-    /// The descriptor hash and the requester key, if the client signs its own authorizations.
-    requester: Option<(Hash, SigningKey)>,
-}
-
 /// The request for a file that is not known to be signed.
 struct PreparedRequest {
     request: SignRequest,
@@ -107,34 +100,14 @@ impl Arguments {
             return sign_list(path, start_line, group, self.request, key_pin, connection).await;
         }
         let group = self.group.as_ref().expect("files require --group");
-        let pinned = self.key_pin.load_key(Some(group))?;
-        let requester_key = self.request.load_requester_key()?;
-        let mut options = self.connection.build_options()?;
-        (options.pinned_keys).extend(pinned.key.map(|key| (group.clone(), key)));
-        let client = Client::new(options)?;
+        let group_client = GroupClient::new(group, &self.key_pin, &self.request, &self.connection)?;
         let files = select_files(&self.files, Some(self.format));
         let mut reports: Vec<_> = files
             .iter()
             .map(|file| FileReport::new(file.path))
             .collect();
-        match client.get_group_key(group).await {
-            Ok(key) => {
-                let requester = pinned
-                    .group
-                    .map(|group| group.descriptor_hash)
-                    .zip(requester_key);
-                self.sign_files(
-                    &client,
-                    &GroupContext {
-                        id: group.clone(),
-                        key,
-                        requester,
-                    },
-                    &files,
-                    &mut reports,
-                )
-                .await;
-            }
+        match group_client.client.get_group_key(group).await {
+            Ok(key) => (self.sign_files(&group_client, &key, &files, &mut reports)).await,
             Err(error) => reports
                 .iter_mut()
                 .for_each(|report| report.record_error(error.clone().into())),
@@ -190,8 +163,8 @@ impl Arguments {
 
     async fn sign_files(
         &self,
-        client: &Client,
-        group: &GroupContext,
+        group_client: &GroupClient,
+        group_key: &PublicKey,
         files: &[SelectedFile<'_>],
         reports: &mut [FileReport],
     ) {
@@ -199,13 +172,13 @@ impl Arguments {
         let prepared = map_in_parallel(files, 1, |file| {
             let request = file
                 .check_conflict()
-                .and_then(|()| self.prepare_request(file.path, group));
+                .and_then(|()| self.prepare_request(file.path, group_client, group_key));
             progress.inc(1);
             request
         });
         progress.finish_and_clear();
         let run = Run {
-            client,
+            client: &group_client.client,
             retry_refused: self.retry_refused,
             generation: self.request.generation,
             max_concurrent_lookups: self.connection.limit_concurrency(MAX_CONCURRENT_LOOKUPS),
@@ -261,7 +234,7 @@ impl Arguments {
                 )
             });
         };
-        let create_request = |statement| self.create_request(statement, group);
+        let create_request = |statement| group_client.create_request(statement);
         execute_jobs(&run, files, jobs, create_request, handle_result).await;
         for (file_index, result) in writes.join_all().await {
             match result {
@@ -276,7 +249,8 @@ impl Arguments {
     fn prepare_request(
         &self,
         path: &Path,
-        group: &GroupContext,
+        group_client: &GroupClient,
+        group_key: &PublicKey,
     ) -> Result<Option<PreparedRequest>> {
         let signature_path = build_signature_path(path, self.format);
         let namespace = self.namespace.as_deref().unwrap_or(FILE_NAMESPACE);
@@ -308,7 +282,7 @@ impl Arguments {
         let mut postdated = None;
         if let Some(existing) = existing
             && let Some(verified) =
-                existing.encode_verified(statement.clone(), &group.key, file_name, &mut file)
+                existing.encode_verified(statement.clone(), group_key, file_name, &mut file)
         {
             if verified.bytes != existing.get_bytes() {
                 write_signature_file(&signature_path, &verified.bytes)?;
@@ -319,14 +293,9 @@ impl Arguments {
             }
         }
         Ok(Some(PreparedRequest {
-            request: self.create_request(statement, group),
+            request: group_client.create_request(statement),
             postdated,
         }))
-    }
-
-    fn create_request(&self, statement: Statement, group: &GroupContext) -> SignRequest {
-        let requester = (group.requester.as_ref()).map(|(hash, key)| (*hash, key));
-        (self.request).create_request(group.id.clone(), statement, requester)
     }
 }
 

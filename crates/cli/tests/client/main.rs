@@ -13,6 +13,7 @@ mod lists;
 mod lookups;
 mod reruns;
 mod signing;
+mod signing_programs;
 mod subjects;
 #[path = "../support/mod.rs"]
 mod support;

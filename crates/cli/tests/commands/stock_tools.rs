@@ -54,23 +54,53 @@ fn stock_tool_verifies_sshsig() {
 
 #[test]
 #[ignore = "needs git and ssh-keygen"]
-fn stock_tool_verifies_git_tag() {
+fn stock_tool_git_signs_and_verifies_tags_and_commits() {
     let preparation = "
 export GIT_CONFIG_GLOBAL=/dev/null GIT_CONFIG_NOSYSTEM=1
 git init --quiet
 git config user.name Registry
-git config user.email registry@example.com
-git commit --quiet --allow-empty --message initial";
-    let alteration =
-        r#"git update-ref refs/tags/v1.3.0 "$(sed s/^Release/Altered/ tag tag.sig | git mktag)""#;
-    let expected_errors = ["incorrect signature"];
+git config user.email registry@example.com";
+    let alteration = r#"
+git -c user.signingKey="$PWD/group.pub" tag -s v1.3.1 --message "Release 1.3.1"
+git -c gpg.ssh.program=ssh-keygen -c gpg.ssh.allowedSignersFile=allowed_signers verify-tag v1.3.1
+git update-ref refs/tags/v1.3.0 "$(git cat-file tag v1.3.0 | sed s/^Release/Altered/ | git mktag)"
+git update-ref HEAD "$(git cat-file commit HEAD | sed s/^Prepare/Altered/ | git hash-object -w -t commit --stdin)""#;
+    let expected_errors = ["incorrect signature"; 2];
     check_section(
-        "Git tags",
+        "Git",
         Format::Sshsig,
         preparation,
         alteration,
         &expected_errors,
     );
+}
+
+#[test]
+#[ignore = "needs rpm"]
+fn stock_tool_rpm_signs_and_verifies_a_package_above_the_payload_limit() {
+    let preparation = r#"
+export HOME=$PWD
+cat > widget.spec <<EOF
+Name: widget
+Version: 1.3.0
+Release: 1
+Summary: Widget
+License: MIT
+BuildArch: noarch
+%description
+%install
+head -c 9M /dev/zero > %{buildroot}/widget
+%files
+/widget
+EOF
+rpmbuild --quiet -bb --define "_tmppath $PWD" --define "_binary_payload w.ufdio" widget.spec
+mv rpmbuild/RPMS/noarch/widget-*.rpm widget.rpm
+test "$(wc -c < widget.rpm)" -gt 9000000"#;
+    let alteration = r#"
+rpmkeys --dbpath "$PWD/rpmdb" -Kv widget.rpm | grep 'EdDSA/SHA512 Signature.*: OK'
+LC_ALL=C sed -i s/Widget/Gadget/ widget.rpm
+rpmkeys --dbpath "$PWD/rpmdb" -Kv widget.rpm | grep 'EdDSA/SHA512 Signature.*: BAD'"#;
+    check_section("RPM", Format::Openpgp, preparation, alteration, &[": BAD"]);
 }
 
 #[test]
