@@ -8,9 +8,9 @@ use serde::{
 };
 use serde_json::{Map, Value};
 
+use crate::Predicate;
+
 pub const IN_TOTO_PAYLOAD_TYPE: &str = "application/vnd.in-toto+json";
-/// The predicate is empty: the statement says only that the group released the subject.
-pub const RELEASE_PREDICATE_TYPE: &str = "urn:frostproof:release:v1";
 
 const STATEMENT_TYPE: &str = "https://in-toto.io/Statement/v1";
 /// Its subjects have the same fields.
@@ -97,12 +97,18 @@ impl<'de> Deserialize<'de> for Subject {
 }
 
 /// The output depends only on the arguments, so a rerun yields the same statement.
-pub(crate) fn encode_payload(file_name: &str, algorithm: &str, digest: &[u8]) -> Vec<u8> {
+pub(crate) fn encode_payload(
+    file_name: &str,
+    algorithm: &str,
+    digest: &[u8],
+    predicate: &Predicate,
+) -> Vec<u8> {
     // A template fixes the key order, which `serde_json::json!` leaves to a Cargo feature.
     format!(
-        r#"{{"_type":"{STATEMENT_TYPE}","subject":[{{"name":{},"digest":{{"{algorithm}":"{}"}}}}],"predicateType":"{RELEASE_PREDICATE_TYPE}","predicate":{{}}}}"#,
+        r#"{{"_type":"{STATEMENT_TYPE}","subject":[{{"name":{},"digest":{{"{algorithm}":"{}"}}}}],{}}}"#,
         Value::from(file_name),
         hex::encode(digest),
+        predicate.encode_fields(),
     )
     .into_bytes()
 }
@@ -123,4 +129,14 @@ pub(crate) fn parse_subjects(payload_type: &str, payload: &[u8]) -> Option<Vec<S
     [STATEMENT_TYPE, PREVIOUS_STATEMENT_TYPE]
         .contains(&&*statement.statement_type)
         .then_some(statement.subjects)
+}
+
+/// Returns `None` unless the payload has one predicate type that every parser reads alike.
+pub(crate) fn parse_predicate_type(payload: &[u8]) -> Option<String> {
+    // Protobuf's JSON parsers, which in-toto's libraries use, accept the second spelling too.
+    let keys = ["predicateType", "predicate_type"];
+    match FieldPair::parse(&mut serde_json::Deserializer::from_slice(payload), keys).ok()? {
+        (predicate_type, None::<IgnoredAny>) => predicate_type,
+        _ => None,
+    }
 }

@@ -198,6 +198,15 @@ impl SignatureFile {
         }
     }
 
+    /// Returns the predicate type of an in-toto statement, unless it is missing or ambiguous. It is
+    /// authentic once [`Self::verify`] has succeeded.
+    pub fn get_predicate_type(&self) -> Option<String> {
+        match &self.0 {
+            Content::Dsse(envelope) => in_toto::parse_predicate_type(&envelope.payload),
+            _ => None,
+        }
+    }
+
     /// Succeeds if `group_key` signed `content`: under `file_name` for `dsse`, in `namespace` for `sshsig`.
     pub fn verify(
         &self,

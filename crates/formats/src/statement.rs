@@ -9,8 +9,8 @@ use frostproof_protocol::{
 };
 
 use crate::{
-    FileContent, HashAlgorithm, OPENPGP_KEY_UNIX_SECONDS, armor, dsse, in_toto, minisign, openpgp,
-    sshsig,
+    FileContent, HashAlgorithm, OPENPGP_KEY_UNIX_SECONDS, Predicate, armor, dsse, in_toto,
+    minisign, openpgp, sshsig,
 };
 
 /// The limit for `payload_type` and `namespace`.
@@ -163,14 +163,7 @@ pub fn create_statement(
 ) -> io::Result<Statement> {
     let required_algorithm = content.get_required_algorithm();
     let statement = match format {
-        Format::Dsse => {
-            let algorithm = required_algorithm.unwrap_or(HashAlgorithm::SHA256);
-            let digest = content.compute_digest(algorithm)?;
-            Statement::Dsse {
-                payload_type: in_toto::IN_TOTO_PAYLOAD_TYPE.to_owned(),
-                payload: in_toto::encode_payload(file_name, algorithm.name, &digest).into(),
-            }
-        }
+        Format::Dsse => return create_attestation(file_name, &Predicate::default(), content),
         Format::Sshsig => {
             let hash_algorithm = match required_algorithm == Some(HashAlgorithm::SHA256) {
                 true => DigestAlgorithm::Sha256,
@@ -194,6 +187,27 @@ pub fn create_statement(
             digest: content.compute_digest(HashAlgorithm::BLAKE2B)?,
         }),
     };
+    require_valid(statement)
+}
+
+/// Builds the `dsse` statement that attests `predicate` about `content` under `subject_name`.
+/// Its errors are those of [`create_statement`].
+pub fn create_attestation(
+    subject_name: &str,
+    predicate: &Predicate,
+    content: impl FileContent,
+) -> io::Result<Statement> {
+    let algorithm = content
+        .get_required_algorithm()
+        .unwrap_or(HashAlgorithm::SHA256);
+    let digest = content.compute_digest(algorithm)?;
+    require_valid(Statement::Dsse {
+        payload_type: in_toto::IN_TOTO_PAYLOAD_TYPE.to_owned(),
+        payload: in_toto::encode_payload(subject_name, algorithm.name, &digest, predicate).into(),
+    })
+}
+
+fn require_valid(statement: Statement) -> io::Result<Statement> {
     validate_statement(&statement)
         .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error))?;
     Ok(statement)

@@ -2,11 +2,12 @@
 
 use std::{fs, io, path::Path};
 
-use frostproof_fuzzing::{bundles, frames, manifests, signer};
+use frostproof_fuzzing::{attestations, bundles, frames, manifests, signer};
 
 fn main() -> io::Result<()> {
     let corpus_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fuzz/corpus");
     for (target, inputs) in [
+        ("attestations", attestations::create_seed_inputs()),
         ("bundles", bundles::create_seed_inputs()),
         ("frames", frames::create_seed_inputs()),
         ("manifests", manifests::create_seed_inputs()),

@@ -3,6 +3,7 @@
 //! Each module has `check_input`, which panics if arbitrary bytes violate its properties, and
 //! `create_seed_inputs`, which returns valid inputs to mutate. No production crate depends on it.
 
+pub mod attestations;
 pub mod bundles;
 mod deployment;
 pub mod frames;

@@ -2,7 +2,7 @@
 
 use std::panic;
 
-use frostproof_fuzzing::{bundles, frames, manifests, signer};
+use frostproof_fuzzing::{attestations, bundles, frames, manifests, signer};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 fn check_seed<T>(seed: u64, input: &[u8], check_input: fn(&[u8]) -> T) -> T {
@@ -53,6 +53,14 @@ fn mutated_frames_keep_their_properties() {
 #[test]
 fn mutated_bundles_prove_nothing_new() {
     check_mutations(&bundles::create_seed_inputs(), bundles::check_input);
+}
+
+#[test]
+fn mutated_attestations_change_no_subject_or_predicate_type() {
+    check_mutations(
+        &attestations::create_seed_inputs(),
+        attestations::check_input,
+    );
 }
 
 #[test]

@@ -8,10 +8,11 @@ use std::{
 };
 
 use anyhow::{Result, bail};
-use frostproof_formats::{has_different_cleartext, is_signature_file};
-use frostproof_protocol::Format;
+use frostproof_formats::has_different_cleartext;
 
-use super::{input_file::InputFile, output::print_diagnostic, signature_path::*};
+use super::{
+    file_format::FileFormat, input_file::InputFile, output::print_diagnostic, signature_path::*,
+};
 
 pub struct SelectedFile<'a> {
     pub path: &'a Path,
@@ -34,7 +35,10 @@ impl SelectedFile<'_> {
 
 /// Drops repeated paths and the signature files of other paths, which `dist/*` matches in a rerun,
 /// and names the latter on standard error. `written_format` is the format that the command writes.
-pub fn select_files(paths: &[PathBuf], written_format: Option<Format>) -> Vec<SelectedFile<'_>> {
+pub fn select_files(
+    paths: &[PathBuf],
+    written_format: Option<FileFormat>,
+) -> Vec<SelectedFile<'_>> {
     let mut indexes = HashMap::new();
     let mut files = Vec::new();
     for path in paths {
@@ -53,7 +57,7 @@ pub fn select_files(paths: &[PathBuf], written_format: Option<Format>) -> Vec<Se
         .iter()
         .filter(|(path, _)| path.file_name().is_some())
     {
-        for format in DETECTED_FORMATS {
+        for format in FileFormat::DETECTED {
             let signature_path = build_signature_path(path, format);
             let Some(&signature_index) = indexes.get(&signature_path) else {
                 continue;
@@ -102,6 +106,17 @@ pub fn select_files(paths: &[PathBuf], written_format: Option<Format>) -> Vec<Se
     selected
 }
 
+/// Returns the error if one of `options`, each with whether it is given, would apply to several files.
+pub fn find_file_count_error(options: &[(&str, bool)], paths: &[PathBuf]) -> Option<String> {
+    let (option, _) = options.iter().find(|(_, is_given)| *is_given)?;
+    (paths.len() > 1).then(|| {
+        format!(
+            "{option} applies to one FILE, but {} are given",
+            paths.len()
+        )
+    })
+}
+
 /// Gives all spellings of a directory entry one path. An unreadable directory is reported later.
 fn resolve_directory(path: &Path) -> PathBuf {
     let resolve = || {
@@ -112,15 +127,15 @@ fn resolve_directory(path: &Path) -> PathBuf {
 }
 
 /// `path` has the name of another argument's signature file in `format`.
-fn is_skipped(path: &Path, format: Format, is_written: bool) -> bool {
+fn is_skipped(path: &Path, format: FileFormat, is_written: bool) -> bool {
     // Reading a pipe would consume it.
     let Some(Ok(bytes)) = path.is_file().then(|| read_signature_bytes(path)) else {
         return is_written && !path.exists();
     };
     // Replacing a signed file with a signature must not exempt it from verification.
     let is_signed =
-        (DETECTED_FORMATS.iter()).any(|&format| build_signature_path(path, format).exists());
-    (is_written || !is_signed) && is_signature_file(&bytes, format)
+        (FileFormat::DETECTED.iter()).any(|&format| build_signature_path(path, format).exists());
+    (is_written || !is_signed) && format.is_signature_file(&bytes)
 }
 
 /// Consumers read the text from a cleartext signature, so a skipped one must repeat the signed file.

@@ -1,9 +1,11 @@
 //! The commands that call the HTTP API or verify its results, one file each.
 
+mod attestation_options;
 mod cancel;
 pub(crate) mod connection;
 mod evidence;
 mod exclusions;
+mod file_format;
 mod file_selection;
 mod group_client;
 mod group_key;

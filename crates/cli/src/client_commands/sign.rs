@@ -8,11 +8,11 @@ use std::{
     time::Instant,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use frostproof_client::SignRequest;
 use frostproof_formats::{
     DatedSignature, ExistingSignature, FILE_NAMESPACE, HashAlgorithm, OPENPGP_KEY_UNIX_SECONDS,
-    create_openpgp_statement, create_statement, validate_statement,
+    Predicate, create_attestation, create_openpgp_statement, create_statement, validate_statement,
 };
 use frostproof_protocol::{Format, Name, PublicKey, Statement};
 use frostproof_provision::map_in_parallel;
@@ -23,8 +23,10 @@ use tokio::{
 };
 
 use super::{
+    attestation_options::AttestationOptions,
     connection::Connection,
-    file_selection::{SelectedFile, select_files},
+    file_format::FileFormat,
+    file_selection::{SelectedFile, find_file_count_error, select_files},
     group_client::GroupClient,
     group_key::KeyPin,
     input_file::{GivenDigest, InputFile},
@@ -48,9 +50,9 @@ pub struct Arguments {
     /// The group that signs
     #[arg(long, required_unless_present = "from")]
     group: Option<Name>,
-    /// dsse (writes FILE.dsse.json), sshsig or raw (FILE.sig), openpgp (FILE.asc) or minisign (FILE.minisig)
+    /// dsse (writes FILE.dsse.json), sigstore (FILE.sigstore.json), sshsig or raw (FILE.sig), openpgp (FILE.asc) or minisign (FILE.minisig)
     #[arg(long, default_value = "dsse")]
-    format: Format,
+    format: FileFormat,
     /// The namespace of an sshsig signature [default: file]
     #[arg(long)]
     namespace: Option<String>,
@@ -60,6 +62,11 @@ pub struct Arguments {
     /// Sign this digest under the name of the one FILE, which need not exist
     #[arg(long, value_name = "ALGORITHM:HEX")]
     digest: Option<GivenDigest>,
+    #[command(flatten)]
+    attestation: AttestationOptions,
+    /// Write the signature of the one FILE to this path, and not beside it
+    #[arg(long, value_name = "FILE", conflicts_with = "from")]
+    signature: Option<PathBuf>,
     /// Submit new requests for files whose requests were refused, but not cancelled
     #[arg(long)]
     retry_refused: bool,
@@ -100,6 +107,7 @@ impl Arguments {
             return sign_list(path, start_line, group, self.request, key_pin, connection).await;
         }
         let group = self.group.as_ref().expect("files require --group");
+        let predicate = self.attestation.load_predicate()?;
         let group_client = GroupClient::new(group, &self.key_pin, &self.request, &self.connection)?;
         let files = select_files(&self.files, Some(self.format));
         let mut reports: Vec<_> = files
@@ -107,18 +115,17 @@ impl Arguments {
             .map(|file| FileReport::new(file.path))
             .collect();
         match group_client.client.get_group_key(group).await {
-            Ok(key) => (self.sign_files(&group_client, &key, &files, &mut reports)).await,
+            Ok(key) => {
+                (self.sign_files(&group_client, &key, &predicate, &files, &mut reports)).await
+            }
             Err(error) => reports
                 .iter_mut()
                 .for_each(|report| report.record_error(error.clone().into())),
         }
         for (report, file) in reports.iter_mut().zip(files) {
             if report.is_signed() {
-                report.signature_file = Some(
-                    build_signature_path(file.path, self.format)
-                        .display()
-                        .to_string(),
-                );
+                report.signature_file =
+                    Some(self.get_signature_path(file.path).display().to_string());
             }
         }
         print_reports(&self.output, &reports, self.request.generation)
@@ -126,25 +133,28 @@ impl Arguments {
 
     fn find_usage_error(&self) -> Option<String> {
         let format = self.format;
-        for (option, is_given, required_format) in [
-            ("--namespace", self.namespace.is_some(), Format::Sshsig),
-            ("--cleartext", self.cleartext, Format::Openpgp),
-            ("--from", self.has_list(), Format::Dsse),
-        ] {
-            if is_given && format != required_format {
-                return Some(format!(
-                    "{option} needs --format {required_format}, but the format is {format}"
-                ));
-            }
+        let has_name = self.attestation.name.is_some();
+        let has_predicate = self.attestation.predicate_type.is_some();
+        let conflict = (format.find_conflict(
+            "--namespace",
+            self.namespace.is_some(),
+            &[FileFormat::SSHSIG],
+        ))
+        .or(format.find_conflict("--cleartext", self.cleartext, &[FileFormat::OPENPGP]))
+        .or(format.find_conflict("--from", self.has_list(), &[FileFormat::DSSE]))
+        .or(format.find_conflict("--name", has_name, &FileFormat::IN_TOTO))
+        .or(format.find_conflict("--predicate", has_predicate, &FileFormat::IN_TOTO));
+        let single_file_options = [
+            ("--digest", self.digest.is_some()),
+            ("--name", has_name),
+            ("--signature", self.signature.is_some()),
+        ];
+        if let Some(message) = conflict.or(find_file_count_error(&single_file_options, &self.files))
+        {
+            return Some(message);
         }
         let algorithm = self.digest.as_ref()?.algorithm;
-        if self.files.len() > 1 {
-            return Some(format!(
-                "--digest applies to one FILE, but {} are given",
-                self.files.len()
-            ));
-        }
-        let (algorithms, expected): (&[_], _) = match format {
+        let (algorithms, expected): (&[_], _) = match format.get_statement_format() {
             Format::Dsse => return None,
             Format::Sshsig => (
                 &[HashAlgorithm::SHA256, HashAlgorithm::SHA512],
@@ -165,6 +175,7 @@ impl Arguments {
         &self,
         group_client: &GroupClient,
         group_key: &PublicKey,
+        predicate: &Predicate,
         files: &[SelectedFile<'_>],
         reports: &mut [FileReport],
     ) {
@@ -172,7 +183,7 @@ impl Arguments {
         let prepared = map_in_parallel(files, 1, |file| {
             let request = file
                 .check_conflict()
-                .and_then(|()| self.prepare_request(file.path, group_client, group_key));
+                .and_then(|()| self.prepare_request(file.path, group_client, group_key, predicate));
             progress.inc(1);
             request
         });
@@ -215,7 +226,13 @@ impl Arguments {
         let mut writes = JoinSet::new();
         let handle_result = |file_index: usize, result: Result<VerifiedFile>| {
             progress.inc(1);
-            let VerifiedFile { request_id, bytes } = match result {
+            let encode_file = |file: VerifiedFile| {
+                Ok((
+                    file.request_id,
+                    self.format.encode_file(file.bytes, group_key)?,
+                ))
+            };
+            let (request_id, bytes) = match result.and_then(encode_file) {
                 Ok(file) => file,
                 Err(error) => return reports[file_index].record_error(error),
             };
@@ -223,7 +240,7 @@ impl Arguments {
             let bytes = (postdated_signatures.get(&file_index))
                 .and_then(|postdated| postdated.encode_replaced(&bytes))
                 .unwrap_or(bytes);
-            let path = build_signature_path(files[file_index].path, self.format);
+            let path = self.get_signature_path(files[file_index].path);
             // Creating a file costs as much as verifying its signature, so the two overlap.
             writes.spawn(async move {
                 let _permit = WRITE_PERMITS.acquire().await;
@@ -245,18 +262,45 @@ impl Arguments {
         progress.finish_and_clear();
     }
 
+    fn get_signature_path(&self, path: &Path) -> PathBuf {
+        (self.signature.clone()).unwrap_or_else(|| build_signature_path(path, self.format))
+    }
+
+    /// A mistaken `--signature` must not replace the signed file, the predicate or any other data.
+    fn check_replacement(&self, signature_path: &Path, signed_path: &Path) -> Result<()> {
+        let Ok(resolved_path) = signature_path.canonicalize() else {
+            return Ok(());
+        };
+        ensure!(
+            signed_path.canonicalize().ok() != Some(resolved_path)
+                && signature_path.is_file()
+                && self
+                    .format
+                    .is_signature_file(&read_signature_bytes(signature_path)?),
+            "--signature would replace {}, which is not a {} signature of another file",
+            signature_path.display(),
+            self.format
+        );
+        Ok(())
+    }
+
     /// Returns `None` if the signature file already holds the signature that the request would get.
     fn prepare_request(
         &self,
         path: &Path,
         group_client: &GroupClient,
         group_key: &PublicKey,
+        predicate: &Predicate,
     ) -> Result<Option<PreparedRequest>> {
-        let signature_path = build_signature_path(path, self.format);
+        let signature_path = self.get_signature_path(path);
+        if self.signature.is_some() {
+            self.check_replacement(&signature_path, path)?;
+        }
         let namespace = self.namespace.as_deref().unwrap_or(FILE_NAMESPACE);
         let mut file = InputFile::new(path, self.digest.as_ref());
         let file_name = file.get_name()?;
         let existing = read_signature_bytes(&signature_path)
+            .and_then(|bytes| self.format.decode_file(bytes))
             .ok()
             .and_then(ExistingSignature::parse);
         if let Some(algorithm) = existing
@@ -265,7 +309,8 @@ impl Arguments {
         {
             file.include_algorithm(algorithm);
         }
-        let statement = if self.format == Format::Openpgp {
+        let format = self.format.get_statement_format();
+        let statement = if format == Format::Openpgp {
             // Not the current time, so that a rerun yields the same statement.
             let unix_seconds = file
                 .get_modified_unix_seconds()?
@@ -275,8 +320,11 @@ impl Arguments {
                 unix_seconds,
                 &mut file,
             )?)
+        } else if format == Format::Dsse {
+            let subject_name = self.attestation.name.as_deref().unwrap_or(file_name);
+            create_attestation(subject_name, predicate, &mut file)?
         } else {
-            create_statement(self.format, file_name, namespace, &mut file)?
+            create_statement(format, file_name, namespace, &mut file)?
         };
         validate_statement(&statement)?;
         let mut postdated = None;
@@ -285,7 +333,8 @@ impl Arguments {
                 existing.encode_verified(statement.clone(), group_key, file_name, &mut file)
         {
             if verified.bytes != existing.get_bytes() {
-                write_signature_file(&signature_path, &verified.bytes)?;
+                let bytes = self.format.encode_file(verified.bytes, group_key)?;
+                write_signature_file(&signature_path, &bytes)?;
             }
             postdated = (verified.dated).filter(|dated| is_in_future(dated.created_unix_seconds));
             if postdated.is_none() {

@@ -8,18 +8,10 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use frostproof_formats::{MAX_SIGNATURE_FILE_BYTES, SignatureFile, get_signature_extension};
-use frostproof_protocol::Format;
+use frostproof_formats::{MAX_SIGNATURE_FILE_BYTES, SignatureFile, is_sigstore_bundle};
 use frostproof_provision::files::{Access, read_file};
 
-/// Never `raw`: the signature in any envelope is also a raw signature, of a file that holds the
-/// envelope's message.
-pub const DETECTED_FORMATS: [Format; 4] = [
-    Format::Dsse,
-    Format::Sshsig,
-    Format::Openpgp,
-    Format::Minisign,
-];
+use super::file_format::FileFormat;
 
 /// The group has signed the file, but its signature file was not written.
 #[derive(Debug, thiserror::Error)]
@@ -29,8 +21,8 @@ pub struct WriteError {
     source: io::Error,
 }
 
-pub fn build_signature_path(path: &Path, format: Format) -> PathBuf {
-    path.with_added_extension(get_signature_extension(format))
+pub fn build_signature_path(path: &Path, format: FileFormat) -> PathBuf {
+    path.with_added_extension(format.get_extension())
 }
 
 pub fn read_signature_bytes(signature_path: &Path) -> Result<Vec<u8>> {
@@ -39,9 +31,16 @@ pub fn read_signature_bytes(signature_path: &Path) -> Result<Vec<u8>> {
 }
 
 /// The signature must have one of `formats`.
-pub fn read_signature_file(signature_path: &Path, formats: &[Format]) -> Result<SignatureFile> {
-    let signature = SignatureFile::parse(&read_signature_bytes(signature_path)?)?;
-    let format = signature.get_format();
+pub fn read_signature_file(signature_path: &Path, formats: &[FileFormat]) -> Result<SignatureFile> {
+    let bytes = read_signature_bytes(signature_path)?;
+    let (signature, format) = if is_sigstore_bundle(&bytes) {
+        let format = FileFormat::Sigstore;
+        (SignatureFile::parse(&format.decode_file(bytes)?)?, format)
+    } else {
+        let signature = SignatureFile::parse(&bytes)?;
+        let format = FileFormat::Native(signature.get_format());
+        (signature, format)
+    };
     ensure!(
         formats.contains(&format),
         "the signature has the format {format}, which needs --format {format}"

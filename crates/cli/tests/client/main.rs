@@ -1,6 +1,7 @@
 //! The client library and the client commands, against clusters of real processes.
 
 mod arguments;
+mod attestations;
 mod audit;
 mod cancellation;
 mod connections;

@@ -39,6 +39,38 @@ fn stock_tool_verifies_dsse() {
     check_section("dsse", Format::Dsse, "", ALTER_RELEASE, &expected_errors);
 }
 
+/// cosign would cache a downloaded trusted root in `$HOME/.sigstore`.
+const PREPARE_COSIGN: &str = r#"
+export HOME=$PWD
+echo '{"bomFormat": "CycloneDX", "specVersion": "1.6"}' > sbom.json"#;
+const ALTER_RELEASE_AFTER_OFFLINE_RUN: &str = "test ! -e .sigstore; echo altered > release.tgz";
+
+#[test]
+#[ignore = "needs cosign"]
+fn stock_tool_verifies_sigstore_bundle() {
+    let expected_errors = ["digest", "is not the signed digest"];
+    check_section(
+        "sigstore",
+        Format::Dsse,
+        PREPARE_COSIGN,
+        ALTER_RELEASE_AFTER_OFFLINE_RUN,
+        &expected_errors,
+    );
+}
+
+#[test]
+#[ignore = "needs cosign"]
+fn stock_tool_verifies_attestation() {
+    let expected_errors = ["is not the signed digest", "digest"];
+    check_section(
+        "Attestations",
+        Format::Dsse,
+        PREPARE_COSIGN,
+        ALTER_RELEASE_AFTER_OFFLINE_RUN,
+        &expected_errors,
+    );
+}
+
 #[test]
 #[ignore = "needs ssh-keygen"]
 fn stock_tool_verifies_sshsig() {

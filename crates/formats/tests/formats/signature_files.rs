@@ -174,6 +174,24 @@ fn ambiguous_in_toto_statement_has_no_subject_names() {
 }
 
 #[test]
+fn ambiguous_in_toto_statement_has_no_predicate_type() {
+    let get_predicate_type = |payload: &str| {
+        let statement = create_dsse(IN_TOTO_PAYLOAD_TYPE, payload);
+        let signature = frostproof_protocol::Signature([0; 64]);
+        let file = encode_signature_file(&statement, &PublicKey([0; 32]), &signature);
+        SignatureFile::parse(&file).unwrap().get_predicate_type()
+    };
+    assert_eq!(
+        get_predicate_type(r#"{"predicateType":"a:1"}"#).unwrap(),
+        "a:1"
+    );
+    for key in ["predicateType", "PredicateType", "predicate_type"] {
+        let payload = format!(r#"{{"predicateType":"a:1","{key}":"b:1"}}"#);
+        assert_eq!(get_predicate_type(&payload), None, "{key}");
+    }
+}
+
+#[test]
 fn only_an_in_toto_statement_of_a_known_type_verifies_and_has_names() {
     let key = SigningKey::from_bytes(&[7; 32]);
     let public_key = get_public_key(&key);
