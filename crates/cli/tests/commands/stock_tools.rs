@@ -237,12 +237,14 @@ fn stock_tool_verifies_raw() {
 #[test]
 #[ignore = "needs python-tuf"]
 fn stock_tool_verifies_tuf_metadata() {
+    let package_directory = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/python/src");
+    let preparation = format!("export PYTHONPATH='{package_directory}' PYTHONDONTWRITEBYTECODE=1");
     let alteration = "sed -i.old s/release.tgz/altered.tgz/ targets.json";
     let expected_errors = ["UnsignedMetadataError"];
     check_section(
         "TUF metadata",
         Format::Raw,
-        "",
+        &preparation,
         alteration,
         &expected_errors,
     );
