@@ -1,6 +1,7 @@
 //! `frostproof exclusions`.
 
 use anyhow::Result;
+use frostproof_client::{Client, Equivocation, Exclusion};
 use frostproof_protocol::Name;
 
 use super::{connection::Connection, output::*};
@@ -19,13 +20,7 @@ pub struct Arguments {
 impl Arguments {
     pub async fn run(self) -> Result<()> {
         let client = self.connection.create_client()?;
-        let (mut exclusions, equivocations) =
-            tokio::try_join!(client.list_exclusions(), client.list_equivocations())?;
-        if let Some(group) = &self.group {
-            // A misspelled group must be an error, not an empty list.
-            client.get_group(group).await?;
-            exclusions.retain(|exclusion| exclusion.group == *group);
-        }
+        let (exclusions, equivocations) = list_misconduct(&client, self.group.as_ref()).await?;
         let document = serde_json::json!({"items": exclusions, "equivocations": equivocations});
         self.output.print_result(&document, || {
             let exclusion_rows = exclusions.iter().map(|exclusion| {
@@ -50,4 +45,19 @@ impl Arguments {
             )
         })
     }
+}
+
+/// Returns the exclusions from `group`, or from all groups, and the bans.
+pub async fn list_misconduct(
+    client: &Client,
+    group: Option<&Name>,
+) -> Result<(Vec<Exclusion>, Vec<Equivocation>)> {
+    let (mut exclusions, equivocations) =
+        tokio::try_join!(client.list_exclusions(), client.list_equivocations())?;
+    if let Some(group) = group {
+        // A misspelled group must be an error, not an empty list.
+        client.get_group(group).await?;
+        exclusions.retain(|exclusion| exclusion.group == *group);
+    }
+    Ok((exclusions, equivocations))
 }

@@ -1,6 +1,6 @@
-//! `frostproof exclusions` and `evidence export`, after real misconduct.
+//! `frostproof exclusions` and `evidence`, after real misconduct.
 
-use std::sync::Arc;
+use std::{fs, sync::Arc};
 
 use frostproof_check::{Checker, Outcome};
 use frostproof_evidence::fixture::{Fixture, compute_package_challenge};
@@ -10,6 +10,7 @@ use frostproof_protocol::{
 };
 use frostproof_provision::{load_signing_key, read_manifest};
 use frostproof_transport::{Identity, LinkEvent, LinkOptions, TcpConnector, spawn_dialer};
+use serde_json::Value;
 
 use crate::harness::*;
 
@@ -108,6 +109,44 @@ async fn send_reports(
     }
 }
 
+/// Expects the exclusion of `signer-0` from `group-0`, and the ban of `coordinator-1`.
+fn check_publication(harness: &Harness) {
+    let manifest_text = fs::read_to_string(&harness.cluster.manifest).unwrap();
+    let publish = "evidence publish --manifest public.json --output-directory site";
+    let site = harness.get_path("site");
+    let renamed_text = manifest_text.replace("coordinator-1", "coordinator-9");
+    fs::write(harness.get_path("public.json"), renamed_text).unwrap();
+    let output = harness.run_command(publish, 1);
+    assert_contains(
+        &output.stderr,
+        "the coordinator coordinator-1 is missing or differs",
+    );
+    assert!(!site.exists());
+
+    fs::write(harness.get_path("public.json"), &manifest_text).unwrap();
+    for (option, nodes) in [
+        (" --group group-1", &["coordinator-1"][..]),
+        ("", &["signer-0", "coordinator-1"]),
+    ] {
+        harness.run_command(&format!("{publish}{option}"), 0);
+        let index: Value =
+            serde_json::from_slice(&fs::read(site.join("index.json")).unwrap()).unwrap();
+        let get_path = |field: &Value| site.join(field.as_str().unwrap());
+        assert_eq!(
+            fs::read_to_string(get_path(&index["manifest"])).unwrap(),
+            manifest_text
+        );
+        let items = index["items"].as_array().unwrap();
+        assert_eq!(items.len(), nodes.len());
+        for (item, node) in items.iter().zip(nodes) {
+            let extract = read_manifest(&get_path(&item["manifest_extract"])).unwrap();
+            let report = Checker::new(&extract).check_file(&get_path(&item["bundle"]));
+            assert_eq!(report.verdict, Outcome::Proven);
+            assert!(report.summary.starts_with(node), "{}", report.summary);
+        }
+    }
+}
+
 #[test]
 fn lists_and_exports_an_exclusion_and_a_ban_that_the_checker_accepts() {
     let mut harness = Harness::start_default();
@@ -141,6 +180,7 @@ fn lists_and_exports_an_exclusion_and_a_ban_that_the_checker_accepts() {
         serde_json::json!([])
     );
     harness.run_command("exclusions --group group-9", 1);
+    check_publication(&harness);
     // The leader's last report can be from before a member connected.
     wait_until(|| harness.run_json_command("groups group-0", 0)["spare_member_count"] == 1);
     let output = harness.run_command(&format!("evidence export {}", Hash([0; 32])), 1);
