@@ -10,6 +10,7 @@ pub mod json;
 mod manifest;
 mod names;
 mod package_builder;
+mod publisher;
 mod request;
 mod round;
 mod signed;
@@ -31,6 +32,10 @@ pub use manifest::{
 };
 pub use names::{Name, NameError};
 pub use package_builder::PackageBuilder;
+pub use publisher::{
+    Claims, IMMUTABLE_CLAIM_NAMES, JobAuthorization, PossessionProof, PublisherRule,
+    format_audience, iter_immutable_claims,
+};
 pub use request::{
     Authorization, DigestAlgorithm, Format, MAX_PAYLOAD_BYTES, MinisignStatement, OpenpgpDocument,
     OpenpgpStatement, PayloadLimit, PolicyDecline, PolicyReason, Priority, RefusalCode,

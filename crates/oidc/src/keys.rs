@@ -1,0 +1,97 @@
+//! An issuer's public keys (RFC 7517), and their signature algorithms from `ring`.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use jsonwebtoken::{
+    Algorithm, AlgorithmFamily, DecodingKey, DecodingKeyKind,
+    crypto::{CryptoProvider, JwtVerifier, KeyUtils},
+    errors::ErrorKind,
+    jwk::{Jwk, PublicKeyUse},
+    signature,
+};
+use ring::signature::{
+    ECDSA_P256_SHA256_FIXED, RSA_PKCS1_2048_8192_SHA256, RsaPublicKeyComponents, UnparsedPublicKey,
+};
+use serde::Deserialize;
+
+const MAX_KEY_COUNT: usize = 64;
+
+#[derive(Debug)]
+pub struct IssuerKey {
+    pub jwk: Jwk,
+    pub(crate) decoding_key: DecodingKey,
+    /// The key's type decides it, never a token's header.
+    pub(crate) algorithm: Algorithm,
+}
+
+/// By key id.
+#[derive(Clone, Debug, Default)]
+pub struct KeySet(pub(crate) BTreeMap<String, Arc<IssuerKey>>);
+
+impl KeySet {
+    /// Ignores the keys that it cannot use, as RFC 7517, section 5, asks.
+    pub fn parse(json: &[u8]) -> Result<Self, String> {
+        #[derive(Deserialize)]
+        struct Document {
+            keys: Vec<serde_json::Value>,
+        }
+        let document: Document = serde_json::from_slice(json)
+            .map_err(|error| format!("the key set is malformed: {error}"))?;
+        let keys = document.keys.into_iter().filter_map(|value| {
+            let jwk: Jwk = serde_json::from_value(value).ok()?;
+            let decoding_key = DecodingKey::from_jwk(&jwk).ok()?;
+            let algorithm = match (decoding_key.family(), &jwk.common.public_key_use) {
+                (AlgorithmFamily::Rsa, None | Some(PublicKeyUse::Signature)) => Algorithm::RS256,
+                (AlgorithmFamily::Ec, None | Some(PublicKeyUse::Signature)) => Algorithm::ES256,
+                _ => return None,
+            };
+            let key_id = jwk.common.key_id.clone()?;
+            Some((
+                key_id,
+                Arc::new(IssuerKey {
+                    jwk,
+                    decoding_key,
+                    algorithm,
+                }),
+            ))
+        });
+        Ok(Self(keys.take(MAX_KEY_COUNT).collect()))
+    }
+
+    pub fn get_key(&self, key_id: &str) -> Option<&Arc<IssuerKey>> {
+        self.0.get(key_id)
+    }
+}
+
+/// The library's own providers need `aws-lc-rs`, or a second implementation of RSA.
+pub(crate) static RING_PROVIDER: CryptoProvider = CryptoProvider {
+    signer_factory: |_, _| Err(ErrorKind::InvalidAlgorithm.into()),
+    verifier_factory: |algorithm, key| Ok(Box::new(RingVerifier(*algorithm, key.clone()))),
+    key_utils: KeyUtils::new_unimplemented(),
+};
+
+struct RingVerifier(Algorithm, DecodingKey);
+
+impl signature::Verifier<Vec<u8>> for RingVerifier {
+    fn verify(&self, message: &[u8], signature: &Vec<u8>) -> Result<(), signature::Error> {
+        match (self.0, self.1.family(), self.1.kind()) {
+            (Algorithm::RS256, _, DecodingKeyKind::RsaModulusExponent { n, e }) => {
+                // Some issuers encode the modulus with a sign byte, which `ring` rejects.
+                let n = n.strip_prefix(&[0]).unwrap_or(n);
+                let key = RsaPublicKeyComponents { n, e: e.as_slice() };
+                key.verify(&RSA_PKCS1_2048_8192_SHA256, message, signature)
+            }
+            (Algorithm::ES256, AlgorithmFamily::Ec, DecodingKeyKind::SecretOrDer(point)) => {
+                UnparsedPublicKey::new(&ECDSA_P256_SHA256_FIXED, point).verify(message, signature)
+            }
+            _ => Err(ring::error::Unspecified),
+        }
+        .map_err(|_| signature::Error::new())
+    }
+}
+
+impl JwtVerifier for RingVerifier {
+    fn algorithm(&self) -> Algorithm {
+        self.0
+    }
+}

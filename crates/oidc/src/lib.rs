@@ -1,0 +1,20 @@
+//! Verifies the OpenID Connect ID tokens of CI jobs, for gateways and signers.
+//!
+//! [`KeyCache`] decides when an issuer's keys are fetched, and [`start_fetch`] is the only I/O. This
+//! crate depends on the protocol crate alone.
+
+mod fetch;
+#[cfg(feature = "fixture")]
+pub mod fixture;
+mod key_cache;
+mod keys;
+mod rule;
+#[cfg(test)]
+mod tests;
+mod token;
+
+pub use fetch::start_fetch;
+pub use key_cache::KeyCache;
+pub use keys::{IssuerKey, KeySet};
+pub use rule::validate_rule;
+pub use token::{IdToken, TokenError, VerifiedToken};
