@@ -1,4 +1,4 @@
-//! Bearer tokens. Only their SHA-256 digests are stored.
+//! Bearer tokens, of which only SHA-256 digests are stored, and the ID tokens of trusted publishers.
 //!
 //! No call that starts after a committed revocation gets data. The local token table may lag, so it
 //! is only a filter. A response leaves after a read barrier that began after the call, or after the
@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use axum::{
     extract::{FromRef, FromRequestParts},
-    http::{HeaderValue, header, request::Parts},
+    http::{HeaderMap, HeaderValue, header, request::Parts},
 };
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{Group, Hash, Name};
@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use crate::{
     barrier::ReadBarrier,
     call_memory::UnreadBody,
+    id_tokens::{IdTokenVerifier, Job, is_id_token},
     local_state::LocalState,
     problem::{ErrorCode, Problem},
 };
@@ -62,6 +63,8 @@ pub(crate) fn create_token_record(
 #[derive(Clone)]
 pub(crate) struct Caller {
     pub token: Arc<TokenRecord>,
+    /// Set if `token` is the record of a trusted publisher.
+    pub job: Option<Arc<Job>>,
     pub received_at: Instant,
 }
 
@@ -104,7 +107,7 @@ where
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
         let authenticator = Arc::<Authenticator>::from_ref(state);
-        (authenticator.authenticate_call(parts, &compute_token_hash(parts)?)).await
+        (authenticator.authenticate_call(parts, &Bearer::require(parts)?)).await
     }
 }
 
@@ -123,15 +126,18 @@ where
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
         let authenticator = Arc::<Authenticator>::from_ref(state);
-        let token_hash = compute_token_hash(parts)?;
-        let caller = match authenticator.check_token(&token_hash) {
-            Ok(token) if !token.limits.is_read_only && !authenticator.barrier.is_lagging() => {
+        let bearer = Bearer::require(parts)?;
+        let caller = match authenticator.check_bearer(&bearer) {
+            Ok((token, job))
+                if !token.limits.is_read_only && !authenticator.barrier.is_lagging() =>
+            {
                 Caller {
                     token,
+                    job,
                     received_at: Instant::now(),
                 }
             }
-            _ => authenticator.authenticate_call(parts, &token_hash).await?,
+            _ => authenticator.authenticate_call(parts, &bearer).await?,
         };
         Ok(Self {
             caller,
@@ -161,7 +167,9 @@ impl Submitter {
     }
 
     pub async fn confirm_token(&self) -> Result<(), Problem> {
-        let Caller { token, received_at } = &self.caller;
+        let Caller {
+            token, received_at, ..
+        } = &self.caller;
         self.authenticator.barrier.synchronize(*received_at).await?;
         self.authenticator.check_token(&token.token_hash).map(drop)
     }
@@ -170,23 +178,54 @@ impl Submitter {
 pub(crate) struct Authenticator {
     reader: StoreReader,
     barrier: Arc<ReadBarrier>,
+    id_tokens: Arc<IdTokenVerifier>,
 }
 
 impl Authenticator {
-    pub fn new(reader: StoreReader, barrier: Arc<ReadBarrier>) -> Arc<Self> {
-        Arc::new(Self { reader, barrier })
+    pub fn new(reader: StoreReader, barrier: Arc<ReadBarrier>, deployment_id: Name) -> Arc<Self> {
+        let id_tokens = IdTokenVerifier::start(reader.clone(), deployment_id);
+        Arc::new(Self {
+            reader,
+            barrier,
+            id_tokens,
+        })
     }
 
-    async fn authenticate_call(&self, parts: &Parts, token_hash: &Hash) -> Result<Caller, Problem> {
+    async fn authenticate_call(
+        &self,
+        parts: &Parts,
+        bearer: &Bearer<'_>,
+    ) -> Result<Caller, Problem> {
         let received_at = Instant::now();
         let _body_permit = parts.extensions.get().map(UnreadBody::charge).transpose()?;
         self.barrier.synchronize(received_at).await?;
-        let token = self.check_token(token_hash)?;
+        if is_id_token(bearer.text) {
+            self.id_tokens
+                .wait_for_key(bearer.text, &bearer.hash)
+                .await?;
+        }
+        let (token, job) = self.check_bearer(bearer)?;
         if token.limits.is_read_only && !parts.method.is_safe() {
             let detail = format!("token {} is read-only", token.id);
             return Err(Problem::new(ErrorCode::Forbidden, detail));
         }
-        Ok(Caller { token, received_at })
+        Ok(Caller {
+            token,
+            job,
+            received_at,
+        })
+    }
+
+    /// Judges by the local token table, which may lag.
+    pub fn check_bearer(
+        &self,
+        bearer: &Bearer,
+    ) -> Result<(Arc<TokenRecord>, Option<Arc<Job>>), Problem> {
+        if !is_id_token(bearer.text) {
+            return Ok((self.check_token(&bearer.hash)?, None));
+        }
+        let (publisher, job) = self.id_tokens.check_bearer(bearer.text, &bearer.hash)?;
+        Ok((publisher, Some(job)))
     }
 
     /// Judges by the local token table, which may lag.
@@ -206,9 +245,9 @@ impl Authenticator {
         Err(Problem::new(ErrorCode::Unauthenticated, detail))
     }
 
-    /// Judges by the local token table, which may lag.
-    pub fn is_token_valid(&self, token_hash: &Hash) -> bool {
-        self.check_token(token_hash).is_ok()
+    /// Returns whether a bearer value that has passed [`Self::check_bearer`] still would.
+    pub fn is_bearer_valid(&self, bearer_hash: &Hash) -> bool {
+        self.check_token(bearer_hash).is_ok() || self.id_tokens.is_cached_bearer_valid(bearer_hash)
     }
 }
 
@@ -233,24 +272,26 @@ where
     }
 }
 
-fn compute_token_hash(parts: &Parts) -> Result<Hash, Problem> {
-    parts
-        .headers
-        .get(header::AUTHORIZATION)
-        .and_then(hash_bearer_token)
-        .ok_or_else(|| {
-            Problem::new(
-                ErrorCode::Unauthenticated,
-                "expected the header `Authorization: Bearer TOKEN`",
-            )
-        })
+/// The value of a call's `Authorization: Bearer` header.
+pub(crate) struct Bearer<'a> {
+    text: &'a str,
+    pub hash: Hash,
+}
+
+impl<'a> Bearer<'a> {
+    pub fn find(headers: &'a HeaderMap) -> Option<Self> {
+        let text = parse_bearer_token(headers.get(header::AUTHORIZATION)?)?;
+        let hash = Hash::digest(text.as_bytes());
+        Some(Self { text, hash })
+    }
+
+    fn require(parts: &'a Parts) -> Result<Self, Problem> {
+        let detail = "expected the header `Authorization: Bearer TOKEN`";
+        Self::find(&parts.headers).ok_or_else(|| Problem::new(ErrorCode::Unauthenticated, detail))
+    }
 }
 
 pub(crate) fn parse_bearer_token(authorization: &HeaderValue) -> Option<&str> {
     let (scheme, token) = authorization.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("Bearer").then(|| token.trim())
-}
-
-pub(crate) fn hash_bearer_token(authorization: &HeaderValue) -> Option<Hash> {
-    parse_bearer_token(authorization).map(|token| Hash::digest(token.as_bytes()))
 }

@@ -33,7 +33,9 @@ impl CallSource {
     pub fn identify_caller(self, caller: &Caller) -> Arc<CallerIdentity> {
         Arc::new(CallerIdentity {
             name: caller.token.name.clone(),
-            claims: Default::default(),
+            claims: (caller.job.as_ref())
+                .map(|job| job.select_stored_claims(&caller.token))
+                .unwrap_or_default(),
             source_address: self.peer_address,
             forwarded_for: self.forwarded_for,
         })

@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    authentication::{Authenticator, hash_bearer_token},
+    authentication::{Authenticator, Bearer},
     call_memory::CallMemory,
     limits::STALL_TIMEOUT,
     response_meter::CallCharge,
@@ -88,10 +88,9 @@ impl ConnectionMonitor {
         if token_hash.is_some() {
             return false;
         }
-        *token_hash = (headers
-            .get(header::AUTHORIZATION)
-            .and_then(hash_bearer_token))
-        .filter(|hash| authenticator.is_token_valid(hash));
+        *token_hash = Bearer::find(headers)
+            .filter(|bearer| authenticator.check_bearer(bearer).is_ok())
+            .map(|bearer| bearer.hash);
         token_hash.is_some()
     }
 
@@ -126,7 +125,7 @@ impl ConnectionMonitor {
             }
             has_lost_token = (state
                 .token_hash
-                .take_if(|hash| !authenticator.is_token_valid(hash)))
+                .take_if(|hash| !authenticator.is_bearer_valid(hash)))
             .is_some();
         }
     }

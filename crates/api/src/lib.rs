@@ -21,6 +21,7 @@ mod disk_space;
 mod edition_service;
 mod extract;
 mod group_binding;
+mod id_tokens;
 mod isolation;
 mod job_queue;
 mod jobs;

@@ -41,6 +41,13 @@ pub(crate) enum ErrorCode {
     ManifestMismatch,
     ManifestRefused,
     GroupNotReady,
+    InvalidIdToken,
+    IdTokenExpired,
+    WrongAudience,
+    UntrustedIssuer,
+    ClaimMismatch,
+    IssuerUnavailable,
+    PublisherNotFound,
 }
 
 impl ErrorCode {
@@ -59,7 +66,12 @@ impl ErrorCode {
     fn get_status(self) -> StatusCode {
         match self {
             Self::MalformedRequest | Self::ManifestRefused => StatusCode::BAD_REQUEST,
-            Self::Unauthenticated => StatusCode::UNAUTHORIZED,
+            Self::Unauthenticated
+            | Self::InvalidIdToken
+            | Self::IdTokenExpired
+            | Self::WrongAudience
+            | Self::UntrustedIssuer
+            | Self::ClaimMismatch => StatusCode::UNAUTHORIZED,
             Self::Forbidden
             | Self::FormatNotAllowed
             | Self::AuthorizationRequired
@@ -69,14 +81,17 @@ impl ErrorCode {
             | Self::RequestNotFound
             | Self::EvidenceNotFound
             | Self::TokenNotFound
+            | Self::PublisherNotFound
             | Self::PathNotFound => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::PayloadTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::IdempotencyKeyReused | Self::PayloadNotText => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Overloaded | Self::GroupOverloaded => StatusCode::TOO_MANY_REQUESTS,
-            Self::Unavailable | Self::DiskFull | Self::ManifestMismatch | Self::GroupNotReady => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            Self::Unavailable
+            | Self::DiskFull
+            | Self::ManifestMismatch
+            | Self::GroupNotReady
+            | Self::IssuerUnavailable => StatusCode::SERVICE_UNAVAILABLE,
         }
     }
 }
@@ -177,7 +192,7 @@ impl From<io::Error> for Problem {
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let content_type = [(header::CONTENT_TYPE, PROBLEM_CONTENT_TYPE)];
-        let challenge = (self.code == ErrorCode::Unauthenticated)
+        let challenge = (self.status == StatusCode::UNAUTHORIZED)
             .then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
         (
             self.code.get_status(),

@@ -18,7 +18,7 @@ use tokio::{
 use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use crate::{
-    authentication::{Authenticator, hash_bearer_token},
+    authentication::{Authenticator, Bearer},
     call_memory::{
         CallMemory, ResponseCharge, UnreadBody, create_call_memory_problem, get_body_bytes,
     },
@@ -85,8 +85,11 @@ pub(crate) async fn meter_response<F: Future<Output = Response>>(
     handle: impl FnOnce(Request) -> F,
 ) -> Result<Response, Problem> {
     let call = meter.calls.token();
-    let token_hash = (request.headers().get(header::AUTHORIZATION)).and_then(hash_bearer_token);
-    let valid_hash = token_hash.filter(|hash| meter.authenticator.is_token_valid(hash));
+    let bearer = Bearer::find(request.headers());
+    // All jobs of a publisher share the budgets of its record.
+    let valid_hash = (bearer.as_ref())
+        .and_then(|bearer| Some(meter.authenticator.check_bearer(bearer).ok()?.0.token_hash));
+    let token_hash = valid_hash.or(bearer.map(|bearer| bearer.hash));
     // A call without a token, such as a probe, is never refused.
     let call_bytes = token_hash.map_or(0, |_| compute_call_bytes(&request));
     let owner = valid_hash.unwrap_or(UNKNOWN_TOKEN_HASH);

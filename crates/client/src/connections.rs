@@ -13,10 +13,8 @@ use reqwest::{
 };
 
 use crate::{
-    ClientOptions, Error,
-    failover::MAX_TIMEOUT,
-    http::{create_header_value, describe_error},
-    tls::load_tls_config,
+    ClientOptions, Error, failover::MAX_TIMEOUT, http::describe_error,
+    job_identity::create_bearer_header, tls::load_tls_config,
 };
 
 const MAX_SMALL_BODY_BYTES: usize = 8 << 10;
@@ -106,9 +104,7 @@ fn create_http_client(
 ) -> Result<reqwest::Client, Error> {
     let mut headers = HeaderMap::new();
     if let Some(token) = &options.token {
-        let mut value = create_header_value("token", &format!("Bearer {}", token.trim()))?;
-        value.set_sensitive(true);
-        headers.insert(AUTHORIZATION, value);
+        headers.insert(AUTHORIZATION, create_bearer_header("token", token)?);
     }
     let response_timeout = options.response_timeout.min(MAX_TIMEOUT);
     let mut builder = reqwest::Client::builder()

@@ -65,7 +65,7 @@ impl Error {
         };
         let cause = match self {
             Self::Timeout { cause, .. } => cause,
-            Self::Rejected(_) | Self::Certificate(_) => self.to_string(),
+            Self::Rejected(_) | Self::Certificate(_) | Self::Configuration(_) => self.to_string(),
             _ => return self,
         };
         Self::Timeout {

@@ -7,7 +7,7 @@ use frostproof_protocol::json::parse_json;
 use futures::FutureExt;
 use reqwest::{
     Method, Url,
-    header::{CONTENT_TYPE, HeaderMap, HeaderValue, RETRY_AFTER},
+    header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue, RETRY_AFTER},
 };
 use rustls::CertificateError;
 use serde::{Serialize, de::DeserializeOwned};
@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{
-    ClientOptions, Error, Problem, SignRequest,
+    ClientOptions, Error, JobIdentity, Problem, SignRequest,
     connections::Connections,
     failover::{AttemptOutcome, CallProfile, Failover, MAX_TIMEOUT, send_probe},
 };
@@ -40,6 +40,7 @@ pub(crate) struct Gateways {
     connections: Vec<Connections>,
     urls: Vec<Url>,
     pub failover: Failover,
+    pub job_identity: Option<JobIdentity>,
 }
 
 /// Why the attempts of one call have failed.
@@ -248,15 +249,25 @@ impl Gateways {
             connections,
             urls,
             failover,
+            job_identity: options.job_identity.clone(),
         })
     }
 
     /// Repeats `call` until a gateway returns a result or a final error, or until `deadline`.
     pub async fn execute(&self, call: &Call, deadline: Instant) -> Result<Response, Error> {
+        // Before the first attempt, so that the wait for a token does not count as a gateway's silence.
+        self.fetch_credential(deadline).await?;
         let failures = Mutex::new(Failures::default());
         let lock_failures = || failures.lock().expect("no holder of the lock panics");
         let send = |index, response_timeout| async move {
-            let result = self.send(index, call, response_timeout).await;
+            let credential = match self.fetch_credential(deadline).await {
+                Ok(credential) => credential,
+                Err(error) => {
+                    lock_failures().last_causes.insert(index, error.to_string());
+                    return AttemptOutcome::Unavailable(DEFAULT_RETRY_AFTER);
+                }
+            };
+            let result = self.send(index, call, credential, response_timeout).await;
             lock_failures().may_be_stored |= call.is_outcome_unknown(&result);
             match self.classify_result(index, result, &mut lock_failures()) {
                 // An attempt in flight may have passed authentication.
@@ -287,6 +298,13 @@ impl Gateways {
                 cause: failures.describe_causes(),
             }),
         }
+    }
+
+    async fn fetch_credential(&self, deadline: Instant) -> Result<HeaderMap, Error> {
+        Ok(match &self.job_identity {
+            Some(job) => HeaderMap::from_iter([(AUTHORIZATION, job.fetch_header(deadline).await?)]),
+            None => HeaderMap::new(),
+        })
     }
 
     pub fn count_urls(&self) -> usize {
@@ -343,6 +361,10 @@ impl Gateways {
         let problem = Problem::parse(response.status, &response.body);
         let is_retried = match problem.code.as_str() {
             _ if is_retryable_status(response.status) => true,
+            // This process or the network has stalled, or the gateway's clock is ahead.
+            "id_token_expired" => (self.job_identity.as_ref())
+                .inspect(|job| job.discard_token())
+                .is_some(),
             // During an upgrade, another gateway may run a release that has the path.
             "path_not_found" => self.take_retry(&mut failures.path_retry_count),
             AUTHORIZATION_REQUIRED => {
@@ -373,6 +395,7 @@ impl Gateways {
         &self,
         gateway_index: usize,
         call: &Call,
+        credential: HeaderMap,
         response_timeout: Duration,
     ) -> Result<Response, SendError> {
         let segments = call.path.iter().map(String::as_str);
@@ -384,6 +407,7 @@ impl Gateways {
         let http = connections.select_client(call.body.len());
         let mut request = (http.request(call.method.clone(), url))
             .headers(call.headers.clone())
+            .headers(credential)
             .body(call.body.clone());
         if call.is_submission {
             request = self.failover.attach_round_trips(request);

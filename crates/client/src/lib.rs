@@ -25,11 +25,13 @@ mod connections;
 mod error;
 pub mod failover;
 mod http;
+mod job_identity;
 mod key_lookups;
 mod lookups;
 mod manifest;
 mod options;
 mod pipeline;
+mod publishers;
 mod request;
 mod responses;
 mod retention;
@@ -43,9 +45,11 @@ pub use frostproof_protocol::{
     Hash, Name, Priority, PublicKey, RequestId, Signature, SigningKey, Statement,
 };
 pub use http::parse_retry_after;
+pub use job_identity::JobIdentity;
 pub use lookups::{RequestFilter, TokenLimits, TokenScope};
 pub use manifest::{ManifestStatus, NodeSerial, Uploads};
 pub use options::ClientOptions;
+pub use publishers::Publisher;
 pub use request::SignRequest;
 pub use responses::*;
 pub use retention::Retention;

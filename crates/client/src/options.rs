@@ -4,12 +4,16 @@ use std::{collections::HashMap, path::PathBuf, time::Duration};
 
 use frostproof_protocol::{Name, PublicKey};
 
+use crate::JobIdentity;
+
 /// Not `Debug`, because it holds the token.
 #[derive(Clone)]
 pub struct ClientOptions {
     /// Base URLs. Among gateways that are equally fast and busy, the client prefers the first.
     pub gateway_urls: Vec<String>,
     pub token: Option<String>,
+    /// Replaces `token`. [`Self::find_job_credential`] sets it.
+    pub job_identity: Option<JobIdentity>,
     /// PEM certificates that replace the system's trust roots.
     pub ca_file: Option<PathBuf>,
     /// Signatures of these groups must verify under these keys. For any other group, the client
@@ -31,6 +35,7 @@ impl ClientOptions {
         Self {
             gateway_urls: gateway_urls.into_iter().map(Into::into).collect(),
             token: token.map(str::to_owned),
+            job_identity: None,
             ca_file: None,
             pinned_keys: HashMap::new(),
             lookup_timeout: Duration::from_secs(30),

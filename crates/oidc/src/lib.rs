@@ -3,6 +3,7 @@
 //! [`KeyCache`] decides when an issuer's keys are fetched, and [`start_fetch`] is the only I/O. This
 //! crate depends on the protocol crate alone.
 
+mod bearer;
 mod fetch;
 #[cfg(feature = "fixture")]
 pub mod fixture;
@@ -13,6 +14,7 @@ mod rule;
 mod tests;
 mod token;
 
+pub use bearer::split_bearer;
 pub use fetch::start_fetch;
 pub use key_cache::KeyCache;
 pub use keys::{IssuerKey, KeySet};

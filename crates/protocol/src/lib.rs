@@ -34,7 +34,7 @@ pub use names::{Name, NameError};
 pub use package_builder::PackageBuilder;
 pub use publisher::{
     Claims, IMMUTABLE_CLAIM_NAMES, JobAuthorization, PossessionProof, PublisherRule,
-    format_audience, iter_immutable_claims,
+    format_audience, format_bound_bearer, iter_immutable_claims,
 };
 pub use request::{
     Authorization, DigestAlgorithm, Format, MAX_PAYLOAD_BYTES, MinisignStatement, OpenpgpDocument,

@@ -7,7 +7,9 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde::{Deserialize, Serialize};
 use wildmatch::WildMatch;
 
-use crate::{Canonical, Hash, Name, PublicKey};
+use crate::{
+    Canonical, GroupDescriptor, Hash, Name, PublicKey, SigningKey, get_public_key, sign_message,
+};
 
 /// The claims of an ID token whose values are strings, numbers or booleans, each as text.
 pub type Claims = BTreeMap<String, String>;
@@ -91,6 +93,15 @@ impl Canonical for PossessionProof {
     const DOMAIN_TAG: &'static str = "frostproof/v1/possession-proof";
 }
 
+/// Returns the bearer value with which the holder of `job_key` presents a token that is bound to it.
+pub fn format_bound_bearer(token: &str, job_key: &SigningKey) -> String {
+    let proof = PossessionProof {
+        token_hash: Hash::digest(token.as_bytes()),
+    };
+    let signature = sign_message(job_key, &proof.to_canonical_bytes());
+    format!("{token}~{}~{signature}", get_public_key(job_key))
+}
+
 /// What a job's key signs in place of an [`Authorization`](crate::Authorization). It names the group
 /// by its id, since a job has no manifest, and a gateway could give it another group's descriptor hash.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -105,7 +116,7 @@ impl Canonical for JobAuthorization {
 }
 
 impl JobAuthorization {
-    pub fn new(descriptor: &crate::GroupDescriptor, statement_hash: Hash) -> Self {
+    pub fn new(descriptor: &GroupDescriptor, statement_hash: Hash) -> Self {
         Self {
             deployment_id: descriptor.deployment_id.clone(),
             group_id: descriptor.group_id.clone(),

@@ -20,6 +20,7 @@ mod listing;
 mod load_table;
 mod outcome_watch;
 mod packed_commands;
+mod publisher_index;
 mod reader;
 mod recent_requests;
 mod records;

@@ -1,4 +1,4 @@
-//! The stored record of a bearer token.
+//! The stored record of a bearer token or a trusted publisher.
 
 use std::{
     collections::HashSet,
@@ -6,7 +6,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use frostproof_protocol::{Hash, Name};
+use frostproof_protocol::{Hash, Name, PublisherRule};
 
 use crate::records::read_extension;
 
@@ -68,6 +68,12 @@ pub enum TokenScope {
     Admin,
     AllGroups,
     Groups(Vec<Name>),
+    /// The record has no secret, and stands for each ID token that matches `rule`. Needs command version 4.
+    Publisher {
+        /// `None` means all groups.
+        groups: Option<Vec<Name>>,
+        rule: Box<PublisherRule>,
+    },
 }
 
 impl TokenScope {
@@ -76,6 +82,15 @@ impl TokenScope {
         match self {
             Self::Admin | Self::AllGroups => None,
             Self::Groups(groups) => Some(groups),
+            Self::Publisher { groups, .. } => groups.as_deref(),
+        }
+    }
+
+    /// Returns `None` for a bearer token.
+    pub fn get_rule(&self) -> Option<&PublisherRule> {
+        match self {
+            Self::Publisher { rule, .. } => Some(rule),
+            _ => None,
         }
     }
 

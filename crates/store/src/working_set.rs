@@ -17,6 +17,7 @@ use crate::{
     group_binding::load_group_bindings,
     keys::{Table, parse_sequence},
     outcome_watch::OutcomeWaiter,
+    publisher_index::PublisherIndex,
     recent_requests::{RecentRequest, RecentRequests},
     running_time::RunningTime,
     transaction::Transaction,
@@ -83,6 +84,7 @@ pub(crate) struct WorkingSet {
     pub(crate) excluded_masks: HashMap<Hash, u64>,
     pub(crate) bans: Vec<BanRecord>,
     pub(crate) tokens: HashMap<Hash, Arc<TokenRecord>>,
+    pub(crate) publishers: PublisherIndex,
     /// Those with a lifetime that no tick has started yet.
     pub(crate) unstarted_tokens: HashMap<Hash, Arc<TokenRecord>>,
     /// In running time.
@@ -266,10 +268,13 @@ impl WorkingSet {
                 if record.limits.expires_at_unix_ms.is_some() {
                     (self.unstarted_tokens).insert(record.token_hash, record.clone());
                 }
+                self.publishers.add_record(&record);
                 self.tokens.insert(record.token_hash, record);
             }
             StoreEvent::TokenRevoked(token_hash) => {
-                self.tokens.remove(&token_hash);
+                if let Some(record) = self.tokens.remove(&token_hash) {
+                    self.publishers.remove_record(&record);
+                }
                 self.unstarted_tokens.remove(&token_hash);
             }
             StoreEvent::TokenStarted(token_hash, expiry_ms) => {

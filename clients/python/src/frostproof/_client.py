@@ -14,6 +14,7 @@ from ._errors import (
     RejectedError,
 )
 from ._gateways import Call, Gateways, compute_deadline
+from ._job_identity import find_job_credential
 from ._key_lookups import KeyLookups
 from ._keys import parse_public_key
 from ._pipeline import MAX_RUNNING_BLOCK_COUNT, Pipeline, RequestResult
@@ -44,7 +45,9 @@ class Client:
 
     Args:
         gateway_urls: A sequence of URLs, or one string of URLs separated by commas.
-        token: The bearer token.
+        token: The bearer token. Without one, a CI job uses its own identity.
+        deployment_id: The registry's, which a GitHub Actions job needs for that. The default is
+            the variable `FROSTPROOF_DEPLOYMENT`.
         pinned_keys: The public key of each group, in any form that `parse_public_key` accepts.
             If it is given, signing for any other group raises `ValueError`. If it is `None`, the
             client trusts the first key that a gateway reports for a group.
@@ -58,6 +61,7 @@ class Client:
         gateway_urls: str | Sequence[str],
         token: str | None = None,
         *,
+        deployment_id: str | None = None,
         pinned_keys: Mapping[str, str | bytes] | None = None,
         ca_file: str | PathLike[str] | None = None,
         lookup_timeout_seconds: float = 15,
@@ -69,7 +73,8 @@ class Client:
         }
         self._lookup_timeout_seconds = lookup_timeout_seconds
         urls = gateway_urls.split(",") if isinstance(gateway_urls, str) else gateway_urls
-        self._gateways = Gateways(urls, token, ca_file, response_timeout_seconds)
+        credential = find_job_credential(deployment_id) if token is None else token
+        self._gateways = Gateways(urls, credential, ca_file, response_timeout_seconds)
 
     def close(self) -> None:
         self._gateways.close()

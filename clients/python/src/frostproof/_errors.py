@@ -48,6 +48,10 @@ class CertificateError(FrostproofError):
     """No gateway presented a trusted TLS certificate."""
 
 
+class IdTokenError(FrostproofError):
+    """The CI provider refuses to issue an ID token to this job."""
+
+
 class InvalidResponseError(FrostproofError):
     """A response does not have the form that the API specifies."""
 

@@ -21,12 +21,14 @@ from ._connections import ConnectionPool
 from ._errors import (
     CertificateError,
     ClientTimeoutError,
+    FrostproofError,
     InvalidResponseError,
     RejectedError,
     mark_possibly_stored,
 )
 from ._failover import CallProfile, Execution
 from ._health import Health, ProbeOutcome
+from ._job_identity import JobIdentity
 from ._proxies import find_proxy
 from ._responses import Problem, parse_body
 from ._threads import start_thread
@@ -95,7 +97,7 @@ class Gateways:
     def __init__(
         self,
         urls: Sequence[str],
-        token: str | None,
+        token: str | JobIdentity | None,
         ca_file: str | PathLike[str] | None,
         response_timeout_seconds: float,
     ) -> None:
@@ -107,7 +109,8 @@ class Gateways:
                 f"response_timeout_seconds is {response_timeout_seconds}, expected above 0"
             )
         headers = {}
-        if token is not None:
+        self.job_identity = token if isinstance(token, JobIdentity) else None
+        if isinstance(token, str):
             token = token.strip()
             # The HTTP library's own error would contain the token.
             if not (token and token.isascii() and token.isprintable()):
@@ -185,6 +188,9 @@ class Gateways:
             is_retry=call.is_retry,
             rejection_counts=call.rejection_counts,
         )
+        if self.job_identity is not None:
+            # Before the first attempt, so that this wait does not count as a gateway's silence.
+            self.job_identity.fetch_bearer(deadline)
         send = partial(self._send_call, call, body, deadline)
         with Execution(self.health, profile, send) as execution:
             return self._run_attempts(call, execution, deadline)
@@ -218,12 +224,15 @@ class Gateways:
                 self.health.record_answer(index)
                 return result
             rejection = _parse_rejection(result)
-            if result.status == 401 and call.is_submission:
+            if rejection.code == "id_token_expired" and self.job_identity is not None:
+                # This process or the network has stalled, or the gateway's clock is ahead.
+                self.job_identity.discard_token()
+            elif result.status == 401 and call.is_submission:
                 # An attempt in flight may have passed authentication.
                 token_rejection = rejection
                 execution.stop_retries()
                 continue
-            if not is_retryable_status(result.status):
+            elif not is_retryable_status(result.status):
                 raise rejection
             last_failures[index] = f"{self._urls[index]}: {rejection}"
             if result.status == 429:
@@ -271,6 +280,12 @@ class Gateways:
         headers = {"Content-Type": "application/json"} if body else {}
         if call.is_submission and (round_trips := self.health.format_round_trips()):
             headers["Frostproof-Round-Trips-Ms"] = round_trips
+        if self.job_identity is not None:
+            try:
+                headers["Authorization"] = f"Bearer {self.job_identity.fetch_bearer(deadline)}"
+            except FrostproofError as error:
+                # An earlier attempt may have stored a request, so the call ends as a timeout.
+                raise httpx.ConnectError(str(error)) from error
         content = bytearray()
         with self._get_state().pool.open_response(
             index, call.method, url, params=query, content=body, headers=headers, timeout=timeout

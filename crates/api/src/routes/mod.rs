@@ -7,6 +7,7 @@ mod manifest;
 mod middleware;
 mod page;
 mod parts;
+mod publishers;
 mod requests;
 mod retention;
 mod status;
@@ -56,6 +57,11 @@ pub(crate) fn build_router(parts: Arc<Parts>, context: &ApiContext) -> Router {
         .routes(routes!(tokens::create_token, tokens::list_tokens))
         .routes(routes!(tokens::revoke_token))
         .routes(routes!(tokens::list_revoked_tokens))
+        .routes(routes!(
+            publishers::add_publisher,
+            publishers::list_publishers
+        ))
+        .routes(routes!(publishers::remove_publisher))
         .routes(routes!(retention::get_retention, retention::set_retention))
         .routes(routes!(manifest::publish_manifest))
         .routes(routes!(manifest::get_manifest_status))

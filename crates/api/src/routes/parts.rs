@@ -68,7 +68,8 @@ impl Parts {
         let jobs = Jobs::new(thread_count, memory.clone());
         let state = LocalState::new(context, barrier.clone(), jobs.clone());
         let proposer = Proposer::new(log.clone(), isolation.clone(), state.clone());
-        let authenticator = Authenticator::new(context.reader.clone(), barrier);
+        let deployment_id = state.get_manifest().get_document().deployment_id.clone();
+        let authenticator = Authenticator::new(context.reader.clone(), barrier, deployment_id);
         let bodies = BodyReader::new(options.max_buffered_body_bytes, authenticator.clone());
         let outcomes = OutcomeWaiter::new(
             state.clone(),

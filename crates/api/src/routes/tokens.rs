@@ -10,6 +10,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use frostproof_node::get_unix_ms;
+use frostproof_protocol::Name;
 use frostproof_store::{Command, TokenLimits, TokenRecord, TokenScope};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -80,12 +81,8 @@ impl From<&TokenRecord> for TokenView {
         Self {
             id: record.id.clone(),
             name: record.name.clone(),
-            groups: match &record.scope {
-                TokenScope::Groups(groups) => {
-                    Some(groups.iter().map(ToString::to_string).collect())
-                }
-                TokenScope::Admin | TokenScope::AllGroups => None,
-            },
+            groups: (record.scope.get_groups())
+                .map(|groups| groups.iter().map(Name::to_string).collect()),
             admin: record.scope == TokenScope::Admin,
             read_only: record.limits.is_read_only,
             created_at_unix_ms: record.created_at_unix_ms,
@@ -102,20 +99,32 @@ async fn resolve_scope(
 ) -> Result<TokenScope, Problem> {
     match (request.groups.as_deref(), request.admin) {
         (None, true) => Ok(TokenScope::Admin),
-        (None, false) => Ok(TokenScope::AllGroups),
         (Some(_), true) => Err(Problem::from_malformed(
             "groups must be null when admin is true",
         )),
-        (Some([]), false) => Err(Problem::from_malformed(
+        (ids, false) => Ok((resolve_groups(state, caller, ids).await?)
+            .map_or(TokenScope::AllGroups, TokenScope::Groups)),
+    }
+}
+
+/// `None` means all groups.
+pub(super) async fn resolve_groups(
+    state: &LocalState,
+    caller: &Caller,
+    ids: Option<&[String]>,
+) -> Result<Option<Vec<Name>>, Problem> {
+    match ids {
+        None => Ok(None),
+        Some([]) => Err(Problem::from_malformed(
             "groups is empty: expected group ids, or null for all groups",
         )),
-        (Some(ids), false) => {
+        Some(ids) => {
             let mut groups = Vec::new();
             for id in ids {
                 let group = state.load_group(id, caller.received_at).await?;
                 groups.push(group.get_id().clone());
             }
-            Ok(TokenScope::Groups(groups))
+            Ok(Some(groups))
         }
     }
 }
@@ -178,7 +187,7 @@ pub(super) async fn list_tokens(
     let tokens = state.reader.list_tokens().into_iter();
     let entries = tokens.map(|record| (record.get_sort_key(), record));
     Page::from_entries(entries, query.parse_cursor()?, query.limit, |record| {
-        Some(record.as_ref().into())
+        (record.scope.get_rule().is_none()).then(|| record.as_ref().into())
     })
     .map(Json)
 }

@@ -6,6 +6,7 @@ mod cancellation;
 mod cluster;
 mod evidence;
 mod paging;
+mod publishers;
 mod replays;
 mod requests;
 mod retention;

@@ -2,8 +2,8 @@
 
 use std::{ffi::OsString, path::PathBuf, time::Duration};
 
-use anyhow::{Result, ensure};
-use frostproof_client::{Client, ClientOptions};
+use anyhow::{Context, Result, ensure};
+use frostproof_client::{Client, ClientOptions, Name};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -19,6 +19,9 @@ pub struct Connection {
     /// Bearer token. Prefer the variable: other users can read a command line
     #[arg(long, env = "FROSTPROOF_TOKEN", hide_env_values = true)]
     token: Option<String>,
+    /// The registry's deployment id. Without a token, a GitHub Actions job then uses its own identity
+    #[arg(long, env = "FROSTPROOF_DEPLOYMENT", value_name = "ID")]
+    deployment: Option<String>,
     /// PEM certificates to trust instead of the system's
     #[arg(long, env = "FROSTPROOF_CA_FILE", value_name = "FILE")]
     ca_file: Option<OsString>,
@@ -45,12 +48,17 @@ impl Connection {
     }
 
     pub fn build_options(&self) -> Result<ClientOptions> {
-        let options = self.build_public_options()?;
+        let mut options = self.build_public_options()?;
+        if (self.token.as_ref()).is_some_and(|token| !token.trim().is_empty()) {
+            return Ok(options);
+        }
+        let deployment = (self.deployment.as_deref()).filter(|id| !id.is_empty());
+        let deployment_id =
+            (deployment.map(str::parse::<Name>).transpose()).context("--deployment")?;
         ensure!(
-            self.token
-                .as_ref()
-                .is_some_and(|token| !token.trim().is_empty()),
-            "no token is given: set FROSTPROOF_TOKEN or pass --token"
+            options.find_job_credential(deployment_id.as_ref())?,
+            "no token is given: set FROSTPROOF_TOKEN or pass --token. For its own identity, a GitHub Actions job needs \
+             the permission `id-token: write`, and a GitLab CI job FROSTPROOF_ID_TOKEN under `id_tokens`"
         );
         Ok(options)
     }

@@ -14,6 +14,7 @@ mod input_file;
 mod key_chain;
 pub(crate) mod output;
 mod public_key;
+mod publishers;
 mod reattachment;
 mod request_options;
 mod requests;
@@ -59,6 +60,9 @@ pub enum Command {
     /// Issue, list and revoke tokens, with the admin token
     #[command(subcommand)]
     Tokens(tokens::Command),
+    /// Add, list and remove trusted publishers, with the admin token
+    #[command(subcommand)]
+    Publishers(publishers::Command),
     /// Show or set how long finished requests are kept, with the admin token
     Retention(retention::Arguments),
 }
@@ -81,6 +85,7 @@ impl Command {
                 Self::Exclusions(arguments) => arguments.run().await,
                 Self::Evidence(command) => command.run().await,
                 Self::Retention(arguments) => arguments.run().await,
+                Self::Publishers(command) => command.run().await,
                 Self::Tokens(command) => command.run().await,
             }
             .map(|()| ExitCode::SUCCESS)

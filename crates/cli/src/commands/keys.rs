@@ -52,7 +52,7 @@ pub enum Command {
         #[arg(long)]
         online: bool,
         #[command(flatten)]
-        connection: Connection,
+        connection: Box<Connection>,
     },
 }
 

@@ -12,6 +12,7 @@ mod harness;
 mod library;
 mod lists;
 mod lookups;
+mod publishers;
 mod reruns;
 mod signing;
 mod signing_programs;

@@ -1,0 +1,117 @@
+"""A CI job's own credential: its ID token, and the ephemeral key that the token is bound to."""
+
+import base64
+import hashlib
+import json
+import os
+import ssl
+import time
+from dataclasses import dataclass, replace
+
+import httpx
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from ._errors import ClientTimeoutError, FrostproofError, IdTokenError
+from ._proxies import find_proxy
+
+_URL_VARIABLE = "ACTIONS_ID_TOKEN_REQUEST_URL"
+_TOKEN_VARIABLE = "ACTIONS_ID_TOKEN_REQUEST_TOKEN"
+_REQUEST_TIMEOUT_SECONDS = 10
+_RETRY_INTERVAL_SECONDS = 1
+
+
+@dataclass(frozen=True, repr=False)
+class _CurrentToken:
+    """Its times are monotonic and count from the request, so the runner's clock does not matter."""
+
+    bearer: str
+    renew_at: float
+    usable_until: float
+
+
+class JobIdentity:
+    """A GitHub Actions job. It holds no lock, so it survives a fork."""
+
+    def __init__(self, deployment_id: str, request_url: str, request_token: str) -> None:
+        self._key = Ed25519PrivateKey.generate()
+        self._public_key = self._key.public_key().public_bytes_raw()
+        audience = f"frostproof:{deployment_id}:{hashlib.sha256(self._public_key).hexdigest()}"
+        self._request_url = httpx.URL(request_url).copy_add_param("audience", audience)
+        self._request_token = request_token
+        self._current: _CurrentToken | None = None
+
+    def discard_token(self) -> None:
+        self._current = None
+
+    def fetch_bearer(self, deadline: float) -> str:
+        """Return the bearer value. A failed renewal is ignored while the token is usable."""
+        while True:
+            token, now = self._current, time.monotonic()
+            if token is not None and now < token.usable_until:
+                if now < token.renew_at:
+                    return token.bearer
+                # Postponed first, so that concurrent calls start no further renewals.
+                self._current = replace(token, renew_at=now + _RETRY_INTERVAL_SECONDS)
+            try:
+                return self._renew_token(deadline).bearer
+            except FrostproofError as error:
+                if token is not None and time.monotonic() < token.usable_until:
+                    return token.bearer
+                is_last = time.monotonic() + _RETRY_INTERVAL_SECONDS >= deadline
+                if is_last or isinstance(error, IdTokenError):
+                    raise
+            time.sleep(_RETRY_INTERVAL_SECONDS)
+
+    def _renew_token(self, deadline: float) -> _CurrentToken:
+        requested_at, url = time.monotonic(), self._request_url
+        prefix = f"cannot get an ID token from {_URL_VARIABLE}"
+        try:
+            response = httpx.get(
+                url,
+                headers={"Authorization": f"Bearer {self._request_token}"},
+                timeout=min(_REQUEST_TIMEOUT_SECONDS, max(deadline - requested_at, 0.001)),
+                verify=url.scheme == "https" and ssl.create_default_context(),
+                proxy=find_proxy(url) if url.scheme == "https" else None,
+                trust_env=False,
+            )
+        except httpx.RequestError as error:
+            # The library's message can contain a header.
+            raise ClientTimeoutError(f"{prefix}: {type(error).__name__}") from None
+        if response.is_server_error or response.status_code in (408, 429):
+            raise ClientTimeoutError(f"{prefix}: status {response.status_code}")
+        if not response.is_success:
+            raise IdTokenError(f"{prefix}: status {response.status_code}")
+        try:
+            token = response.json()["value"]
+            claims = json.loads(base64.urlsafe_b64decode(token.split(".")[1] + "=="))
+            lifetime_seconds = float(claims["exp"] - claims["iat"])
+            token_hash = hashlib.sha256(token.encode("ascii")).digest()
+        except (ValueError, LookupError, TypeError, AttributeError, OverflowError):
+            raise IdTokenError(f"{prefix}: the response holds no JWT with iat and exp") from None
+        proof = self._key.sign(b"frostproof/v1/possession-proof\0" + token_hash)
+        self._current = current = _CurrentToken(
+            f"{token}~{self._public_key.hex()}~{proof.hex()}",
+            renew_at=requested_at + lifetime_seconds / 2,
+            usable_until=requested_at + lifetime_seconds * 3 / 4,
+        )
+        return current
+
+
+def _read_variable(name: str) -> str | None:
+    return os.environ.get(name, "").strip() or None
+
+
+def find_job_credential(deployment_id: str | None) -> str | JobIdentity | None:
+    """Return the token that GitLab CI has set, or else the identity of a GitHub Actions job."""
+    if token := _read_variable("FROSTPROOF_ID_TOKEN"):
+        return token
+    deployment_id = deployment_id or _read_variable("FROSTPROOF_DEPLOYMENT")
+    request_url, request_token = _read_variable(_URL_VARIABLE), _read_variable(_TOKEN_VARIABLE)
+    if deployment_id is None:
+        return None
+    if request_url is None or request_token is None:
+        raise ValueError(
+            f"a deployment id is given, but neither FROSTPROOF_ID_TOKEN nor {_URL_VARIABLE} is set:"
+            " a GitHub Actions job needs the permission `id-token: write`"
+        )
+    return JobIdentity(deployment_id, request_url, request_token)

@@ -1,0 +1,285 @@
+use frostproof_oidc::fixture::{Issuer, IssuerServer, KeyService};
+use frostproof_protocol::{SigningKey, format_audience, format_bound_bearer, get_public_key};
+use frostproof_store::Command;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::cluster::*;
+
+const SUBMISSION_PATH: &str = "/v1/groups/group-0/requests";
+
+fn create_publisher_body(issuer: &Issuer) -> Value {
+    merge_fields(
+        json!(issuer.create_rule()),
+        json!({"name": "left-pad", "groups": ["group-0"]}),
+    )
+}
+
+async fn add_publisher(admin: &Client, body: Value) -> Value {
+    admin.post("/v1/publishers", body).await.expect_status(201)
+}
+
+fn get_audience(cluster: &Cluster, job_key: Option<&SigningKey>) -> String {
+    let manifest = cluster.manifest.borrow();
+    format_audience(
+        &manifest.get_document().deployment_id,
+        job_key.map(get_public_key).as_ref(),
+    )
+}
+
+/// Repeats the call while a fetch of the issuer's keys outlasts it, as on a stalled machine.
+async fn submit_with(client: &Client, bearer: &str) -> Reply {
+    loop {
+        let reply = client
+            .with_token(bearer)
+            .post(SUBMISSION_PATH, create_dsse_body("release"))
+            .await;
+        if !reply.text.contains("no answer within") {
+            return reply;
+        }
+    }
+}
+
+#[tokio::test]
+async fn id_token_has_the_scope_of_its_publisher_until_that_is_removed() {
+    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let server = IssuerServer::start();
+    let publisher =
+        add_publisher(&leader.client, create_publisher_body(&server.get_issuer())).await;
+    assert_eq!(
+        follower.client.get("/v1/publishers").await.json["items"],
+        json!([publisher])
+    );
+    assert!(
+        !follower
+            .client
+            .get("/v1/tokens")
+            .await
+            .text
+            .contains("left-pad")
+    );
+
+    let token = server
+        .get_issuer()
+        .create_token(&get_audience(&cluster, None));
+    let request = submit_with(&follower.client, &token)
+        .await
+        .expect_status(202);
+    assert_eq!(request["token_id"], publisher["id"]);
+    let stored = cluster
+        .reader
+        .get_request(&get_id(&request).parse().unwrap())
+        .unwrap()
+        .unwrap();
+    let caller = stored.origin.unwrap().caller.unwrap();
+    assert_eq!(
+        (&*caller.name, &*caller.claims["run_id"]),
+        ("left-pad", "4001")
+    );
+    let job = follower.client.with_token(&token);
+    job.get_request(&request).await.expect_status(202);
+    (job.post("/v1/groups/group-1/requests", create_dsse_body("release"))
+        .await)
+        .expect_problem(403, "forbidden");
+    job.get("/v1/publishers")
+        .await
+        .expect_problem(403, "forbidden");
+
+    let path = format!("/v1/publishers/{}", get_id(&publisher));
+    Reply::fetch(leader.client.build_call(Method::DELETE, &path))
+        .await
+        .expect_status(204);
+    job.get_request(&request)
+        .await
+        .expect_problem(401, "untrusted_issuer");
+    (Reply::fetch(leader.client.build_call(Method::DELETE, &path)).await)
+        .expect_problem(404, "publisher_not_found");
+}
+
+#[tokio::test]
+async fn removal_of_a_publisher_overtakes_its_jobs_call() {
+    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let server = IssuerServer::start();
+    let publisher =
+        add_publisher(&leader.client, create_publisher_body(&server.get_issuer())).await;
+    let token_hash = cluster
+        .reader
+        .find_token(get_id(&publisher))
+        .unwrap()
+        .token_hash;
+    *follower.replica.overtaking_command.lock().unwrap() =
+        Some(Command::RevokeToken { token_hash });
+    let token = server
+        .get_issuer()
+        .create_token(&get_audience(&cluster, None));
+    submit_with(&follower.client, &token)
+        .await
+        .expect_problem(401, "unauthenticated");
+    assert_eq!(cluster.reader.get_totals().accepted_count, 0);
+}
+
+#[tokio::test]
+async fn each_defect_of_an_id_token_has_its_own_code() {
+    let (cluster, leader, _follower) = Cluster::start(Default::default()).await;
+    let (server, stranger) = (IssuerServer::start(), IssuerServer::start());
+    add_publisher(&leader.client, create_publisher_body(&server.get_issuer())).await;
+    let create_token = |name: &str, value: Value| {
+        let mut issuer = server.get_issuer();
+        issuer.claims[name] = value;
+        issuer.create_token(&get_audience(&cluster, None))
+    };
+    let [key, other_key] = [1, 2].map(|byte| SigningKey::from_bytes(&[byte; 32]));
+    let bound_token = create_token("aud", json!(get_audience(&cluster, Some(&key))));
+    let bearer = format_bound_bearer(&bound_token, &key);
+    submit_with(&leader.client, &bearer)
+        .await
+        .expect_status(202);
+
+    let other_bearer = format_bound_bearer(&bound_token, &other_key);
+    let splice = |left: &str, right: &str, separator| {
+        format!(
+            "{}{separator}{}",
+            left.rsplit_once(separator).unwrap().0,
+            right.rsplit_once(separator).unwrap().1
+        )
+    };
+    for (bearer, code, cause) in [
+        (create_token("exp", json!(1)), "id_token_expired", "s ago"),
+        (
+            create_token("iss", json!(stranger.get_issuer().url)),
+            "untrusted_issuer",
+            "127.0.0.1",
+        ),
+        (
+            create_token("aud", json!("frostproof:other")),
+            "wrong_audience",
+            "frostproof:other",
+        ),
+        (
+            create_token("repository_id", json!("75")),
+            "claim_mismatch",
+            r#"repository_id "75""#,
+        ),
+        (
+            create_token("ref", json!("refs/heads/main")),
+            "claim_mismatch",
+            r#"requires "refs/tags/v*""#,
+        ),
+        (
+            create_token("environment", Value::Null),
+            "claim_mismatch",
+            "environment is absent",
+        ),
+        (
+            splice(&create_token("actor", json!("other")), &bound_token, '.'),
+            "invalid_id_token",
+            "has not signed it",
+        ),
+        ("a.b.c".to_owned(), "invalid_id_token", "invalid"),
+        // A member has seen the bound token, and lacks its key.
+        (bound_token.clone(), "wrong_audience", "expected"),
+        (
+            splice(&bearer, &other_bearer, '~'),
+            "invalid_id_token",
+            "proof of possession",
+        ),
+        (other_bearer, "wrong_audience", "expected"),
+    ] {
+        let detail = submit_with(&leader.client, &bearer)
+            .await
+            .expect_problem(401, code);
+        assert!(detail.contains(cause), "{detail}");
+    }
+    assert_eq!(cluster.reader.get_totals().accepted_count, 1);
+    assert_eq!(stranger.lock_state().paths, [""; 0]);
+}
+
+#[tokio::test]
+async fn cached_key_bridges_an_outage_and_ends_with_its_rotation() {
+    let (cluster, leader, _follower) = Cluster::start(Default::default()).await;
+    let (server, hanging_server) = (IssuerServer::start(), IssuerServer::start());
+    hanging_server.lock_state().key_service = KeyService::Hanging;
+    for server in [&hanging_server, &server] {
+        add_publisher(&leader.client, create_publisher_body(&server.get_issuer())).await;
+    }
+    let audience = get_audience(&cluster, None);
+    let job = leader
+        .client
+        .with_token(&hanging_server.get_issuer().create_token(&audience));
+    let hanging_call = tokio::spawn(async move { job.get("/v1/status").await });
+    let old_token = server.get_issuer().create_token(&audience);
+    submit_with(&leader.client, &old_token)
+        .await
+        .expect_status(202);
+
+    server.lock_state().key_service = KeyService::Failing;
+    server.lock_state().issuer.claims["run_id"] = json!("4002");
+    submit_with(&leader.client, &server.get_issuer().create_token(&audience))
+        .await
+        .expect_status(202);
+    server.lock_state().issuer.key_index = 1;
+    let new_token = server.get_issuer().create_token(&audience);
+    let detail = submit_with(&leader.client, &new_token)
+        .await
+        .expect_problem(503, "issuer_unavailable");
+    assert!(detail.contains("status 503"), "{detail}");
+    submit_with(&leader.client, &old_token)
+        .await
+        .expect_status(202);
+
+    server.lock_state().key_service = KeyService::Available;
+    submit_with(&leader.client, &new_token)
+        .await
+        .expect_status(202);
+    let detail = submit_with(&leader.client, &old_token)
+        .await
+        .expect_problem(401, "invalid_id_token");
+    assert!(detail.contains(r#"has no key "key-0""#), "{detail}");
+    hanging_call
+        .await
+        .unwrap()
+        .expect_problem(503, "issuer_unavailable");
+}
+
+#[tokio::test]
+async fn most_specific_publisher_counts_and_an_equal_one_loses_no_group() {
+    let (cluster, leader, _follower) = Cluster::start(Default::default()).await;
+    let (server, admin) = (IssuerServer::start(), &leader.client);
+    let create_body = |fields| merge_fields(create_publisher_body(&server.get_issuer()), fields);
+    add_publisher(admin, create_body(json!({}))).await;
+    for fields in [
+        json!({"groups": ["group-1"]}),
+        json!({"claims": {"repository": "example/left-pad"}}),
+    ] {
+        admin
+            .post("/v1/publishers", create_body(fields))
+            .await
+            .expect_problem(400, "malformed_request");
+    }
+    let expected = add_publisher(admin, create_body(json!({"groups": null}))).await;
+    add_publisher(
+        admin,
+        create_body(json!({"claims": {"repository_owner_id": "65"}})),
+    )
+    .await;
+    let token = server
+        .get_issuer()
+        .create_token(&get_audience(&cluster, None));
+    assert_eq!(
+        submit_with(admin, &token).await.expect_status(202)["token_id"],
+        expected["id"]
+    );
+}
+
+#[tokio::test]
+async fn publisher_is_not_stored_during_an_upgrade() {
+    let (_cluster, leader, _follower) = Cluster::with_command_version(3)
+        .start_gateways(Default::default())
+        .await;
+    let body = create_publisher_body(&IssuerServer::start().get_issuer());
+    leader
+        .client
+        .post("/v1/publishers", body)
+        .await
+        .expect_problem(503, "unavailable");
+}
