@@ -12,6 +12,7 @@ mod group_key;
 mod groups;
 mod input_file;
 mod key_chain;
+pub(crate) mod openpgp_key;
 pub(crate) mod output;
 mod public_key;
 mod publishers;

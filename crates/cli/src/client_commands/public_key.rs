@@ -3,19 +3,18 @@
 use std::path::PathBuf;
 
 use anyhow::{Error, Result};
-use frostproof_client::SignRequest;
-use frostproof_formats::{encode_public_key, encode_signature_file};
-use frostproof_protocol::{Name, OpenpgpStatement, Statement};
+use frostproof_formats::encode_public_key;
+use frostproof_protocol::Name;
 use frostproof_provision::load_signing_key;
 
-use super::connection::Connection;
+use super::{connection::Connection, openpgp_key::export_openpgp_key};
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The group id
     #[arg(long)]
     group: Name,
-    /// openpgp has the group sign the key's self-certification, and so needs a token
+    /// openpgp needs a token, since the group signs the key's self-certification at the first export
     #[arg(long, default_value = "pem", value_parser = ["pem", "ssh", "hex", "minisign", "openpgp"])]
     format: String,
     /// Authorize the self-certification with this key, which the manifest lists as a requester
@@ -40,20 +39,14 @@ impl Arguments {
 
     async fn certify_key(&self) -> Result<String> {
         let client = self.connection.create_client()?;
-        let statement = Statement::Openpgp(OpenpgpStatement::Certification {
-            public_key: client.get_group_key(&self.group).await?,
-            user_id: self.group.clone(),
-        });
-        let mut request = SignRequest::new(self.group.clone(), statement);
-        if let Some(path) = &self.requester_key {
-            // A false descriptor hash is harmless: every other group declines this statement.
-            let descriptor_hash = client.get_group(&self.group).await?.descriptor_hash;
-            request.sign_authorization(descriptor_hash, &load_signing_key(path)?);
-        }
-        let signed = client
-            .sign(&request, self.connection.get_signing_timeout())
-            .await?;
-        let bytes = encode_signature_file(&request.statement, &signed.group_key, &signed.signature);
+        let requester_key = self
+            .requester_key
+            .as_ref()
+            .map(load_signing_key)
+            .transpose()?;
+        let timeout = self.connection.get_signing_timeout();
+        let bytes =
+            export_openpgp_key(&client, &self.group, requester_key.as_ref(), timeout).await?;
         Ok(String::from_utf8(bytes)?)
     }
 }

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use frostproof_client::{Client, SignRequest};
+use frostproof_formats::create_statement;
 use frostproof_protocol::{Format, Hash};
 use serde_json::json;
 
@@ -100,6 +102,23 @@ fn openpgp_rerun_reattaches_and_no_other_key_is_certified() {
             status == 403
         });
     }
+}
+
+#[test]
+fn openpgp_key_is_certified_once_even_if_another_statement_has_its_idempotency_key() {
+    let harness = Harness::start_with_formats(&[Format::Dsse, Format::Openpgp]);
+    let statement = create_statement(Format::Dsse, "file", "", &b""[..]).unwrap();
+    let mut request = SignRequest::new("group-0".parse().unwrap(), statement);
+    request.idempotency_key = "openpgp-certification-0".to_owned();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(async {
+        let client = Client::new(harness.create_client_options()).unwrap();
+        client.submit(&request, TIMEOUT).await.unwrap();
+    });
+    let export_key =
+        || (harness.run_command("public-key --group group-0 --format openpgp", 0)).stdout;
+    assert_eq!(export_key(), export_key());
+    assert_eq!(harness.list_request_ids("").len(), 2);
 }
 
 #[test]

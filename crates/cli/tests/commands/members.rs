@@ -67,6 +67,25 @@ restart_signer alpha"#,
 }
 
 #[test]
+fn openpgp_key_of_a_retired_group_can_be_exported() {
+    let (mut shell, guide) = (Shell::start(), SetupGuide::reserve_ports());
+    shell.run(&(guide.read_section("First edition")).replace(r#""sshsig"]"#, r#""openpgp"]"#));
+    shell.run(&guide.read_section("Adding a group"));
+    shell.run(FUNCTIONS_SCRIPT);
+    shell.run(
+        r#"frostproof sign --group left-pad --format openpgp left-pad-1.3.0.tgz
+sed -i '/^id = "left-pad"$/a retired = true' registry/registry.toml
+publish 3
+wait_for_serial 3
+frostproof public-key --group left-pad --format openpgp > left-pad.asc
+cmp left-pad.asc registry/edition-3/openpgp-keys/left-pad.asc
+frostproof verify --public-key left-pad.asc --format openpgp left-pad-1.3.0.tgz
+publish 4
+test ! -e registry/edition-4/openpgp-keys"#,
+    );
+}
+
+#[test]
 fn invalid_local_files_block_no_delivered_edition() {
     let mut shell = start_deployment();
     shell.run(

@@ -19,6 +19,7 @@ use super::{MANIFEST_FILE_NAME, describe_manifest};
 use crate::{
     client_commands::{
         connection::Connection,
+        openpgp_key::export_keys_before_retirement,
         output::{OutputOptions, format_table},
     },
     commands::online::call_gateways,
@@ -83,6 +84,8 @@ impl PublishArguments {
             signatures,
         };
         let status = call_gateways(&self.connection, None, async |client| {
+            let timeout = self.connection.get_setup_timeout();
+            export_keys_before_retirement(client, &manifest, &self.directory, timeout).await;
             client.publish_edition(&edition, header_signature).await
         })?;
         check_conflicts(&status)?;
