@@ -48,7 +48,7 @@ const ALTER_RELEASE_AFTER_OFFLINE_RUN: &str = "test ! -e .sigstore; echo altered
 #[test]
 #[ignore = "needs cosign"]
 fn stock_tool_verifies_sigstore_bundle() {
-    let expected_errors = ["digest", "is not the signed digest"];
+    let expected_errors = ["does not match any digest", "is not the signed digest"];
     check_section(
         "sigstore",
         Format::Dsse,
@@ -61,7 +61,7 @@ fn stock_tool_verifies_sigstore_bundle() {
 #[test]
 #[ignore = "needs cosign"]
 fn stock_tool_verifies_attestation() {
-    let expected_errors = ["is not the signed digest", "digest"];
+    let expected_errors = ["is not the signed digest", "does not match any digest"];
     check_section(
         "Attestations",
         Format::Dsse,
