@@ -5,6 +5,7 @@ import itertools
 import json
 import subprocess
 from dataclasses import replace
+from datetime import datetime, timedelta, timezone
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -132,6 +133,19 @@ def test_batch_and_list_span_several_calls(cluster):
     assert [result.statement for result in results] == [request.statement for request in requests]
     listed_ids = [status.id for status in client.list_requests(release="a&b")]
     assert sorted(listed_ids) == sorted(result.id for result in results)
+
+
+def test_search_finds_a_request_by_its_digest_and_time(cluster):
+    client = cluster.create_client()
+    signed = client.sign_request(SignRequest("group-1", DsseStatement("text/plain", b"searched")))
+    digest = f"sha256:{hashlib.sha256(b'searched').hexdigest()}"
+    [found] = client.list_requests(digest=digest, requester="admin")
+    assert (found.id, found.token_name, found.source_address) == (signed.id, "admin", "127.0.0.1")
+    assert [subject.digests for subject in found.subjects] == [[digest]]
+    zone = timezone(timedelta(hours=2))
+    earlier = datetime.fromtimestamp(found.accepted_at_unix_ms // 1000, zone)
+    assert list(client.list_requests(digest=digest, since=earlier)) == [found]
+    assert list(client.list_requests(digest=digest, until=earlier)) == []
 
 
 def test_lookups_match_the_manifest_and_the_signed_request(cluster):

@@ -16,15 +16,20 @@ use crate::problem::Problem;
 pub(crate) const MAX_WAIT_SECONDS: f64 = 300.0;
 const DEFAULT_PAGE_SIZE: usize = 100;
 const MAX_PAGE_SIZE: usize = 1000;
-/// These count as absent, so `?cursor=` requests the first page.
-const EMPTY_PARAMETERS: [&str; 8] = [
+/// These count as absent, so `?cursor=` requests the first page. An empty `digest` is an error, since
+/// all requests would then seem to have signed it.
+const EMPTY_PARAMETERS: [&str; 12] = [
     "cursor=",
     "format=",
     "group=",
     "id_prefix=",
+    "name=",
     "release=",
+    "requester=",
+    "since=",
     "state=",
     "token_id=",
+    "until=",
     "wait=",
 ];
 

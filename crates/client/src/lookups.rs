@@ -30,6 +30,17 @@ pub struct RequestFilter {
     pub state: Option<String>,
     /// The id of the token that submitted the request.
     pub token_id: Option<String>,
+    /// `ALGORITHM:HEX`: of an in-toto subject, of the file in an `sshsig` or minisign statement, or
+    /// else the SHA-256 of the payload.
+    pub digest: Option<String>,
+    /// The whole name of an in-toto subject.
+    pub name: Option<String>,
+    /// A requester's key or name, or the name of a token or a trusted publisher.
+    pub requester: Option<String>,
+    /// The earliest time of acceptance, in RFC 3339.
+    pub since: Option<String>,
+    /// The time of acceptance before which the list ends, in RFC 3339.
+    pub until: Option<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -102,7 +113,7 @@ impl Client {
             .require_id(id)
     }
 
-    /// Returns the request's statement and the name of its token, or `None` from a gateway of release 0.3.0.
+    /// Returns the request's statement and its caller, or `None` from a gateway of release 0.3.0.
     pub async fn get_submission(&self, id: &RequestId) -> Result<Option<serde_json::Value>, Error> {
         match self
             .fetch(&["requests", &id.to_string(), "submission"])
@@ -137,7 +148,7 @@ impl Client {
             .require_id(id)
     }
 
-    /// Returns one page, with unverified signatures.
+    /// Returns one page, with unverified signatures. Any page before the last may be empty.
     pub async fn list_requests(
         &self,
         filter: &RequestFilter,
@@ -148,6 +159,11 @@ impl Client {
             .add_query("release", filter.release.as_ref())
             .add_query("state", filter.state.as_ref())
             .add_query("token_id", filter.token_id.as_ref())
+            .add_query("digest", filter.digest.as_ref())
+            .add_query("name", filter.name.as_ref())
+            .add_query("requester", filter.requester.as_ref())
+            .add_query("since", filter.since.as_ref())
+            .add_query("until", filter.until.as_ref())
             .add_query("cursor", cursor)
             .add_query("limit", Some(PAGE_SIZE));
         self.execute_lookup(call).await?.parse_body()

@@ -21,8 +21,9 @@
  * @typedef {{id: string, group: string, state: "pending" | "signed" | "refused", idempotency_key: ?string,
  *   release: ?string, priority: string, accepted_at_unix_ms: number, finished_at_unix_ms: ?number,
  *   attempt_count?: number, code?: string, detail?: string, signature?: string, key_id?: string, envelope?: object,
- *   signature_file?: string, token_id?: string, pending_detail?: string}} SigningRequest
+ *   signature_file?: string, token_id?: string, token_name?: ?string, pending_detail?: string}} SigningRequest
  * @typedef {{token_name: ?string, token_revoked_at_unix_ms: ?number, hash_algorithm: ?string, digest_hex: ?string,
+ *   requester_key: string, source_address: ?string, forwarded_for?: string[], claims?: Record<string, string>,
  *   payload_bytes: ?number, statement: ?Record<string, string | number>}} Submission
  * @typedef {{start_offset_ms: number, selected: string[], silent: string[], declined: string[],
  *   invalid: string[]}} Attempt

@@ -58,6 +58,7 @@ export function createRequestView(_state, parameters) {
     if (request.token_id) fields.push(["Token id", createSpan("identifier", createLink(request.token_id, "requests", { token_id: request.token_id }))]);
     if (submission.token_name) fields.push(["Token name", createUserText(submission.token_name)]);
     if (submission.token_revoked_at_unix_ms) fields.push(["Token revoked", createTime(submission.token_revoked_at_unix_ms)]);
+    fields.push(...listCallerFields(submission));
     if (request.pending_detail) fields.push(["Cause", request.pending_detail]);
     if (request.code) fields.push(["Refusal", createUserText(`${request.code}: ${request.detail}`)]);
     updateChildren(root,
@@ -73,6 +74,16 @@ export function createRequestView(_state, parameters) {
     isFinished = request.state !== "pending";
   }
   return { root, update, clear };
+}
+
+/** @param {Submission} submission */
+function listCallerFields({ requester_key, source_address, forwarded_for, claims = {} }) {
+  /** @type {[string, Content][]} */
+  const fields = [["Requester key", createSpan("identifier", createLink(requester_key, "requests", { requester: requester_key }))]];
+  if (source_address) fields.push(["Source address", source_address]);
+  if (forwarded_for) fields.push(["Forwarded for, as that address stated", forwarded_for.join(", ")]);
+  for (const [name, value] of Object.entries(claims)) fields.push([`Claim ${name}`, createUserText(value)]);
+  return fields;
 }
 
 /**

@@ -33,6 +33,11 @@ export function createRequestsView(_state, parameters) {
   const createInput = (/** @type {string} */ label) => createElement("input", { placeholder: label, ariaLabel: label });
   const options = ["", ...Object.keys(STATE_CLASS_NAMES)].map((value) => createElement("option", { value }, value || "any state"));
   const fields = Object.entries({
+    digest: createInput("Digest, such as sha256:…"),
+    name: createInput("Subject name"),
+    requester: createInput("Requester"),
+    since: createInput("Since, such as 2030-01-31T00:00Z"),
+    until: createInput("Until"),
     group: createInput("Group"),
     release: createInput("Release"),
     state: createElement("select", { ariaLabel: "State" }, ...options),
@@ -42,8 +47,8 @@ export function createRequestsView(_state, parameters) {
   const form = createElement("form", { className: "controls" }, ...fields.map(([, field]) => field), createElement("button", {}, "Search"));
   form.onsubmit = (event) => {
     event.preventDefault();
-    // A release label can begin or end with a space.
-    showQuery(Object.fromEntries(fields.map(([name, { value }]) => [name, name === "release" ? value : value.trim()])));
+    // A release label and a name can begin or end with a space.
+    showQuery(Object.fromEntries(fields.map(([name, { value }]) => [name, ["release", "name", "requester"].includes(name) ? value : value.trim()])));
   };
 
   const results = createBlock("");
@@ -89,7 +94,7 @@ export function createRequestsView(_state, parameters) {
     if (!isCurrent()) return;
     shownPage = page;
     updateChildren(results,
-      createTable(["Id", "Group", "State", "Idempotency key", "Release", "Accepted", "Latency", "Attempts"], page.items.map(createCells),
+      createTable(["Id", "Group", "State", "Idempotency key", "Release", "Token name", "Accepted", "Latency", "Attempts"], page.items.map(createCells),
         query.release === query.release.trim() ? "None." : "None. The release that you searched for begins or ends with a space."),
       createBlock("controls",
         createElement("button", { onclick: () => showQuery(query) }, "Refresh"),
@@ -105,7 +110,8 @@ export function createRequestsView(_state, parameters) {
  * @returns {Promise<SigningRequest>}
  */
 async function refreshRequest(request) {
-  return request.state === "pending" ? fetchJson(["requests", request.id], { envelope: "false" }) : request;
+  if (request.state !== "pending") return request;
+  return { token_name: request.token_name, ...await fetchJson(["requests", request.id], { envelope: "false" }) };
 }
 
 /** @param {SigningRequest} request */
@@ -116,6 +122,7 @@ function createCells(request) {
     createStateBadge(request),
     createUserText(request.idempotency_key),
     createUserText(request.release),
+    createUserText(request.token_name ?? null),
     createTime(request.accepted_at_unix_ms),
     formatDuration(getLatencyMs(request)),
     formatCount(request.attempt_count),

@@ -82,8 +82,13 @@ async function testRequests() {
   await clickButton("Search");
   const row = getRows("Requests").filter({ hasText: request.id.slice(0, 8) });
   await row.waitFor();
-  await waitForValue(() => row.locator("bdi").allTextContents(), [request.key, request.release]);
+  await waitForValue(() => row.locator("bdi").allTextContents(), [request.key, request.release, "admin"]);
   await inspectPage("requests-with-markup");
+  await page.getByLabel("Requester").fill("nobody");
+  await clickButton("Search");
+  await getPanel("Requests").getByText("None.").waitFor();
+  await page.getByLabel("Requester").fill("admin");
+  await clickButton("Search");
   const attemptsResponse = page.waitForResponse((response) => response.ok() && response.url().includes(`${request.id}/attempts`));
   await row.getByRole("link").first().click();
   await getRows("Attempts").first().waitFor();

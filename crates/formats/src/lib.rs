@@ -49,4 +49,4 @@ pub use statement::{
     create_next_statement, create_openpgp_statement, create_statement, validate_statement,
 };
 pub use subject::{NameCheck, get_last_component, is_file_name};
-pub use summary::{Subjects, get_subjects};
+pub use summary::{SubjectSummary, Subjects, get_subjects, list_subjects};

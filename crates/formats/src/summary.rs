@@ -16,14 +16,34 @@ pub struct Subjects {
     pub digests: Vec<String>,
 }
 
+/// One subject of an in-toto statement, or the file or payload of any other statement.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SubjectSummary {
+    /// `None` unless the statement is in-toto's.
+    pub name: Option<String>,
+    /// As in [`Subjects`].
+    pub digests: Vec<String>,
+}
+
 pub fn get_subjects(statement: &Statement) -> Subjects {
+    let mut summary = Subjects::default();
+    for subject in list_subjects(statement) {
+        summary.names.extend(subject.name);
+        summary.digests.extend(subject.digests);
+    }
+    summary
+}
+
+/// The gateways' segments are indexed by the result, and all must compute the same files. So it must
+/// never change for a statement that a release has accepted.
+pub fn list_subjects(statement: &Statement) -> Vec<SubjectSummary> {
     let hash_payload = |payload| format!("sha256:{}", Hash::digest(payload));
     let digest = match statement {
         Statement::Dsse {
             payload_type,
             payload,
         } => match in_toto::parse_subjects(payload_type, payload) {
-            Some(subjects) => return summarize_subjects(subjects),
+            Some(subjects) => return subjects.into_iter().map(summarize_subject).collect(),
             None => hash_payload(payload),
         },
         Statement::Sshsig {
@@ -42,22 +62,20 @@ pub fn get_subjects(statement: &Statement) -> Subjects {
             format!("blake2b:{}", hex::encode(digest))
         }
         Statement::Openpgp(OpenpgpStatement::Certification { .. })
-        | Statement::Minisign(MinisignStatement::Comment { .. }) => return Subjects::default(),
+        | Statement::Minisign(MinisignStatement::Comment { .. }) => return Vec::new(),
     };
-    Subjects {
-        names: Vec::new(),
+    vec![SubjectSummary {
+        name: None,
         digests: vec![digest],
-    }
+    }]
 }
 
-fn summarize_subjects(subjects: Vec<in_toto::Subject>) -> Subjects {
-    let mut summary = Subjects::default();
-    for subject in subjects {
-        summary.names.push(subject.name);
-        let digests = subject.digest.iter().filter_map(|(algorithm, value)| {
-            Some([algorithm, ":", &value.as_str()?.to_ascii_lowercase()].concat())
-        });
-        summary.digests.extend(digests);
+fn summarize_subject(subject: in_toto::Subject) -> SubjectSummary {
+    let digests = subject.digest.iter().filter_map(|(algorithm, value)| {
+        Some([algorithm, ":", &value.as_str()?.to_ascii_lowercase()].concat())
+    });
+    SubjectSummary {
+        digests: digests.collect(),
+        name: Some(subject.name),
     }
-    summary
 }

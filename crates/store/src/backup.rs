@@ -25,7 +25,7 @@ use crate::{
         directory::{FileKind, SegmentDirectory},
         parts::Part,
         run_in_parallel,
-        tables::scan_segment_records,
+        tables::{scan_parts, scan_segment_records},
     },
     snapshot::read_segment_records,
 };
@@ -57,9 +57,12 @@ impl BackupSummary {
         let last_request_unix_ms = match reader.get_request_by_sequence(last_sequence) {
             Ok(Some(request)) => Some(request.header.accepted_at_unix_ms),
             // Its segment's files are elsewhere.
-            _ => scan_segment_records(&*reader.backend, 0..u64::MAX)
-                .map_ok(|record| record.last_accepted_at_unix_ms)
-                .process_results(|times| times.max())?,
+            _ => scan_parts(
+                &*reader.backend,
+                &(totals.pruned_count..totals.accepted_count),
+            )
+            .map_ok(|part| part.accepted_unix_ms[1])
+            .process_results(|times| times.max())?,
         };
         Ok(Self {
             request_count: totals.accepted_count - totals.pruned_count,

@@ -2,7 +2,7 @@
 //!
 //! [`Store`] applies committed [`Command`]s. No result depends on the manifest, a clock or a
 //! signature, so all replicas reach the same state; the proposer does those checks.
-//! [`StoreReader`] serves look-ups, and docs/internals/store.md has the design. This crate depends on the protocol and replication crates.
+//! [`StoreReader`] serves look-ups, and docs/internals/store.md has the design. This crate depends on the protocol, formats and replication crates.
 
 mod activity;
 mod apply;
@@ -24,6 +24,7 @@ mod publisher_index;
 mod reader;
 mod recent_requests;
 mod records;
+mod request_filter;
 mod request_lookup;
 mod request_origin;
 mod request_tables;
@@ -53,12 +54,13 @@ pub use editions::{
 };
 pub use enrollments::GroupEnrollment;
 pub use group_binding::GroupBinding;
-pub use listing::{Page, RequestFilter, RequestState};
+pub use listing::Page;
 pub use load_table::{LoadTable, PendingLoad, PriorityLoads};
 pub use outcome_watch::OutcomeWatch;
 pub use packed_commands::{pack_commands, pack_responses, unpack_command, unpack_responses};
 pub use reader::StoreReader;
 pub use records::*;
+pub use request_filter::{RequestFilter, RequestState, RequesterFilter};
 pub use request_lookup::RequestSummary;
 pub use request_origin::{CallerIdentity, RequestOrigin};
 pub use retention::{MAX_PRUNE_COUNT, RetentionPeriod, RetentionPolicy};

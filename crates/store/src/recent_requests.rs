@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     ops::Range,
-    sync::{Arc, MutexGuard},
+    sync::{Arc, MutexGuard, OnceLock},
 };
 
 use bytes::Bytes;
@@ -13,8 +13,12 @@ use foldhash::HashMap;
 use frostproof_protocol::RequestId;
 
 use crate::{
-    Outcome, Request, RequestOrigin, RequestStatus, StoreReader, keys::Table,
-    records::StoredHeader, segments::tables::SegmentState, transaction::Transaction,
+    Outcome, Request, RequestOrigin, RequestStatus, StoreReader,
+    keys::Table,
+    records::StoredHeader,
+    segments::tables::SegmentState,
+    term_index::{SubjectTerms, Term},
+    transaction::Transaction,
 };
 
 /// A scan holds the lock, which `apply` needs, for this many requests at a time.
@@ -25,6 +29,8 @@ pub(crate) struct RecentRequest {
     pub(crate) request: Arc<Request>,
     pub(crate) origin: Option<Arc<RequestOrigin>>,
     pub(crate) outcome: Option<Arc<Outcome>>,
+    /// Computed by a search or by the segment's writer, whichever is first, and never by `apply`.
+    pub(crate) subject_terms: Arc<OnceLock<SubjectTerms>>,
 }
 
 /// `apply` adds to it at once, and removes from it only some time after its batch is in the tables.
@@ -51,7 +57,12 @@ impl RecentRequest {
             request: Arc::new(Request { header, statement }),
             origin: origin.map(Arc::new),
             outcome: reader.read(&Table::Outcome.build_sequence_key(sequence))?,
+            subject_terms: Arc::default(),
         })
+    }
+
+    pub(crate) fn get_subject_terms(&self) -> &[Term] {
+        (self.subject_terms).get_or_init(|| Term::from_subjects(&self.request.statement))
     }
 
     pub(crate) fn to_status(&self, sequence: u64) -> RequestStatus {
@@ -122,10 +133,37 @@ impl StoreReader {
     /// Returns the sequences below `end` that `is_selected` accepts, in descending order.
     pub(crate) fn scan_recent(
         &self,
-        mut end: u64,
+        end: u64,
         is_selected: impl Fn(&RecentRequest) -> bool,
     ) -> Vec<u64> {
-        let mut sequences = Vec::new();
+        self.filter_map_recent(end, |sequence, recent| {
+            is_selected(recent).then_some(sequence)
+        })
+    }
+
+    /// As [`Self::scan_recent`], for the requests with a subject's `term`. It parses outside the lock.
+    pub(crate) fn scan_recent_subjects(&self, end: u64, term: Term) -> Vec<u64> {
+        let has_term = |terms: &[Term]| terms.binary_search(&term).is_ok();
+        let candidates = self.filter_map_recent(end, |sequence, recent| {
+            (recent
+                .subject_terms
+                .get()
+                .is_none_or(|terms| has_term(terms)))
+            .then(|| (sequence, recent.clone()))
+        });
+        (candidates.into_iter())
+            .filter_map(|(sequence, recent)| {
+                has_term(recent.get_subject_terms()).then_some(sequence)
+            })
+            .collect()
+    }
+
+    fn filter_map_recent<T>(
+        &self,
+        mut end: u64,
+        select: impl Fn(u64, &RecentRequest) -> Option<T>,
+    ) -> Vec<T> {
+        let mut selected = Vec::new();
         loop {
             let (recent, chunk_end) = (self.lock_recent(), end);
             let visible = &recent.visible_sequences;
@@ -135,10 +173,10 @@ impl StoreReader {
                 .rev();
             for (sequence, request) in chunk.take(SCAN_CHUNK_SIZE) {
                 end = *sequence;
-                sequences.extend(is_selected(request).then_some(end));
+                selected.extend(select(end, request));
             }
             if end == chunk_end {
-                return sequences;
+                return selected;
             }
         }
     }

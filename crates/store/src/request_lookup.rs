@@ -139,6 +139,11 @@ impl StoreReader {
         })
     }
 
+    /// Returns whether retention may have kept a request from below command version 4.
+    pub fn may_have_earlier_requests(&self) -> bool {
+        self.get_indexed_sequences().end > self.get_totals().pruned_count
+    }
+
     pub(crate) fn find_by_sequence(&self, sequence: u64) -> io::Result<Option<FoundRequest<'_>>> {
         self.check_recent_loaded()?;
         let recent = self.lock_recent().get_visible_request(sequence);

@@ -76,6 +76,7 @@ impl Applier<'_> {
                 request: request.clone(),
                 origin: origin.cloned().map(Arc::new),
                 outcome: None,
+                subject_terms: Arc::default(),
             };
             return self.reader.lock_recent().insert_request(sequence, recent);
         }

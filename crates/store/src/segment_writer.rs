@@ -26,7 +26,7 @@ use crate::{
     retention::Tombstone,
     segments::{
         SegmentRecord, SegmentStore,
-        tables::{ClosedSegment, SegmentState},
+        tables::{ClosedSegment, SegmentPart, SegmentState},
     },
     transaction::Transaction,
 };
@@ -58,10 +58,12 @@ pub(crate) struct SegmentWriter {
     pub(crate) incarnation: u128,
 }
 
+type WrittenSegment = (SegmentRecord, Vec<SegmentPart>);
+
 struct WritingSegment {
     sequences: Vec<u64>,
     /// `None` for a store without segment files, and after the join.
-    thread: Option<JoinHandle<io::Result<SegmentRecord>>>,
+    thread: Option<JoinHandle<io::Result<WrittenSegment>>>,
 }
 
 impl SegmentWriter {
@@ -179,7 +181,10 @@ impl WritingSegment {
     ) -> io::Result<Self> {
         let spawn_writer = |segments: Arc<SegmentStore>| {
             let builder = thread::Builder::new().name("store-segment".to_owned());
-            builder.spawn(move || segments.write_segment(number, incarnation, &requests))
+            builder.spawn(move || {
+                let record = segments.write_segment(number, incarnation, &requests)?;
+                Ok((record, SegmentPart::from_requests(number, &requests)))
+            })
         };
         let thread = segments.cloned().map(spawn_writer).transpose()?;
         Ok(Self { sequences, thread })
@@ -371,12 +376,11 @@ impl Applier<'_> {
             .thread
             .take()
             .expect("a store that applies has files");
-        let record =
-            (thread.join().expect("the segment's writer does not panic")).map_err(|error| {
+        let (record, parts) = (thread.join().expect("the segment's writer does not panic"))
+            .map_err(|error| {
                 io::Error::new(error.kind(), format!("cannot write a segment: {error}"))
             })?;
-        self.transaction
-            .add_segment_record(&record, &closed.sequences)?;
+        self.transaction.add_segment_record(&record, parts)?;
         (self.transaction).delete(Table::ClosedSegment.build_sequence_key(record.number));
         self.update_segment_state(|state| state.closed_numbers.start += 1);
         (self.transaction).put(

@@ -30,6 +30,7 @@ from ._responses import (
     IssuedToken,
     Member,
     RequestStatus,
+    Subject,
     Token,
 )
 from ._statements import DsseStatement, RawStatement, SshsigStatement, Statement
@@ -59,6 +60,7 @@ __all__ = [
     "SignedRequest",
     "SshsigStatement",
     "Statement",
+    "Subject",
     "Token",
     "TrustedManifest",
     "parse_public_key",

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
+from datetime import datetime
 from os import PathLike
 from typing import Literal
 
@@ -222,10 +223,31 @@ class Client:
         release: str | None = None,
         state: Literal["pending", "signed", "refused"] | None = None,
         token_id: str | None = None,
+        digest: str | None = None,
+        name: str | None = None,
+        requester: str | None = None,
+        since: datetime | None = None,
+        until: datetime | None = None,
     ) -> Iterator[RequestStatus]:
-        """Iterate over the matching requests, newest first."""
-        filters = {"group": group, "release": release, "state": state, "token_id": token_id}
-        return self._iterate_pages(Page[RequestStatus], "requests", **filters)
+        """Iterate over the matching requests, newest first.
+
+        `digest` is `ALGORITHM:HEX`, and `name` that of an in-toto subject. `requester` is a
+        requester's key or name, or the name of a token or a trusted publisher. `since` and `until`
+        need a time zone.
+        """
+        return self._iterate_pages(
+            Page[RequestStatus],
+            "requests",
+            group=group,
+            release=release,
+            state=state,
+            token_id=token_id,
+            digest=digest,
+            name=name,
+            requester=requester,
+            since=since.isoformat() if since else None,
+            until=until.isoformat() if until else None,
+        )
 
     def list_groups(self) -> Iterator[Group]:
         return self._iterate_pages(Page[Group], "groups")

@@ -34,6 +34,11 @@ class Problem(ResponseBody):
     detail: str
 
 
+class Subject(ResponseBody):
+    name: str | None = None
+    digests: list[str]
+
+
 class RequestStatus(ResponseBody):
     """A gateway's account of a request. Its `signature` is not verified."""
 
@@ -53,6 +58,13 @@ class RequestStatus(ResponseBody):
     pending_detail: str | None = None
     code: str | None = None
     detail: str | None = None
+    # Only `list_requests` returns these.
+    requester_key: str | None = None
+    token_name: str | None = None
+    claims: dict[str, str] | None = None
+    source_address: str | None = None
+    forwarded_for: list[str] | None = None
+    subjects: list[Subject] | None = None
 
 
 class BatchResults(ResponseBody):

@@ -1,5 +1,6 @@
 //! The route table. The OpenAPI document is generated from the same table.
 
+mod attribution;
 mod batches;
 mod evidence;
 mod groups;
@@ -10,6 +11,7 @@ mod parts;
 mod publishers;
 mod requests;
 mod retention;
+mod search;
 mod status;
 mod submission;
 mod submit;
@@ -46,7 +48,7 @@ pub(crate) fn build_router(parts: Arc<Parts>, context: &ApiContext) -> Router {
         .routes(routes!(requests::cancel_request))
         .routes(routes!(requests::list_attempts))
         .routes(routes!(submission::get_submission))
-        .routes(routes!(requests::list_requests))
+        .routes(routes!(search::list_requests))
         .routes(routes!(groups::list_groups))
         .routes(routes!(groups::get_group))
         .routes(routes!(groups::get_public_key))

@@ -1,6 +1,6 @@
-//! Looking up and listing requests.
+//! Looking up and cancelling a request.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::sync::Arc;
 
 use axum::{
     Json,
@@ -9,23 +9,22 @@ use axum::{
 };
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::RequestId;
-use frostproof_store::{Outcome, RefusalCode, RequestFilter, RequestResult, RequestStatus};
-use serde::{Deserialize, Serialize};
+use frostproof_store::{Outcome, RefusalCode, RequestResult, RequestStatus};
+use serde::Serialize;
 use tokio::time::Instant;
-use utoipa::{IntoParams, ToSchema};
+use utoipa::ToSchema;
 
-use super::page::Page;
 use crate::{
     acceptance::Acknowledged,
     authentication::Caller,
-    extract::{Path, Query, WaitQuery, validate_page_size},
+    extract::{Path, Query, WaitQuery},
     group_binding::resolve_request_group,
     jobs::Jobs,
     local_state::LocalState,
     outcomes::OutcomeWaiter,
     problem::{ErrorCode, Problem},
     proposer::Proposer,
-    request_view::{RequestState, RequestView},
+    request_view::RequestView,
 };
 
 fn create_not_found(id: &str) -> Problem {
@@ -228,92 +227,4 @@ pub(super) async fn list_attempts(
         coordinator: Some(coordinator.to_string()),
         items: items.collect(),
     }))
-}
-
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub(super) struct ListQuery {
-    group: Option<String>,
-    release: Option<String>,
-    /// The id of the token that submitted the request, even if it is revoked.
-    token_id: Option<String>,
-    /// The first 8 to 32 hex digits of a request id.
-    #[param(pattern = "^([0-9a-fA-F]{8,32})?$")]
-    id_prefix: Option<String>,
-    #[param(value_type = Option<String>, pattern = "^(pending|signed|refused|)$")]
-    state: Option<RequestState>,
-    /// The `next_cursor` of the previous page.
-    #[param(value_type = Option<String>, pattern = "^[0-9]{0,18}$")]
-    cursor: Option<u64>,
-    /// The most items in the page.
-    #[param(minimum = 1, maximum = 1000, default = 100)]
-    limit: Option<usize>,
-}
-
-fn parse_id_prefix(prefix: &str) -> Result<RangeInclusive<RequestId>, Problem> {
-    match (
-        format!("{prefix:0<32}").parse(),
-        format!("{prefix:f<32}").parse(),
-    ) {
-        (Ok(first), Ok(last)) if prefix.len() >= 8 => Ok(first..=last),
-        _ => Err(Problem::from_malformed(format!(
-            "query parameter id_prefix is {prefix:?}: expected 8 to 32 hex digits"
-        ))),
-    }
-}
-
-/// List requests, newest first
-#[utoipa::path(
-    get, path = "/v1/requests", tag = "requests", params(ListQuery),
-    responses((status = 200, description = "Requests in the token's scope", body = Page<RequestView>), (status = 403), (status = 404)),
-)]
-pub(super) async fn list_requests(
-    State(state): State<Arc<LocalState>>,
-    State(jobs): State<Arc<Jobs>>,
-    caller: Caller,
-    Query(query): Query<ListQuery>,
-) -> Result<Response, Problem> {
-    let page_size = validate_page_size(query.limit)?;
-    let group = match &query.group {
-        Some(id) => Some(caller.get_accessible_group(&state, id).await?),
-        None => None,
-    };
-    let filter = RequestFilter {
-        group: group.map(|group| group.get_id().clone()),
-        release: query.release,
-        token_id: query.token_id,
-        ids: query
-            .id_prefix
-            .as_deref()
-            .map(parse_id_prefix)
-            .transpose()?,
-        state: query.state.map(|state| match state {
-            RequestState::Pending => frostproof_store::RequestState::Pending,
-            RequestState::Signed => frostproof_store::RequestState::Signed,
-            RequestState::Refused => frostproof_store::RequestState::Refused,
-        }),
-    };
-    jobs.build_request_list(
-        caller.token.token_hash,
-        &state.reader.clone(),
-        move |reader| {
-            let page =
-                reader.list_requests(&filter, query.cursor, page_size, &caller.token.scope)?;
-            let manifest = state.get_manifest();
-            let items = (page.items.into_iter()).map(|status| {
-                Ok(RequestView::new(
-                    &state,
-                    Acknowledged::from_stored(status, &manifest)?,
-                    None,
-                    false,
-                ))
-            });
-            Ok(Json(Page {
-                items: items.collect::<Result<_, Problem>>()?,
-                next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),
-            }))
-        },
-    )
-    .await
 }

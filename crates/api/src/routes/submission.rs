@@ -8,20 +8,30 @@ use frostproof_protocol::{Hash, OpenpgpStatement, Statement};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::requests::load_request;
+use super::{
+    attribution::{Attribution, TokenNames},
+    requests::load_request,
+};
 use crate::{
     authentication::Caller, extract::Path, jobs::Jobs, local_state::LocalState, problem::Problem,
     request_view::get_file_digest,
 };
 
-#[derive(Default, Serialize, ToSchema)]
+#[derive(Serialize, ToSchema)]
 #[schema(as = Submission)]
 struct SubmissionView {
     /// Null if release 0.1.0 accepted the request.
     token_id: Option<String>,
-    /// Null also if the token was revoked before all gateways were upgraded from 0.3.0.
-    token_name: Option<String>,
     token_revoked_at_unix_ms: Option<u64>,
+    #[serde(flatten)]
+    attribution: Attribution,
+    #[serde(flatten)]
+    content: ContentView,
+}
+
+#[derive(Default, Serialize, ToSchema)]
+#[schema(as = SubmittedContent)]
+struct ContentView {
     /// `sha256` if the statement has a payload, and otherwise that of its digest.
     hash_algorithm: Option<&'static str>,
     /// Of the payload or the file. Null for an OpenPGP certification and a minisign comment.
@@ -32,7 +42,7 @@ struct SubmissionView {
     statement: Option<Statement>,
 }
 
-impl SubmissionView {
+impl ContentView {
     fn from_statement(statement: Statement) -> Self {
         let payload = match &statement {
             Statement::Dsse { payload, .. } | Statement::Raw { payload } => Some(payload),
@@ -53,12 +63,11 @@ impl SubmissionView {
             digest_hex,
             payload_bytes: payload.map(|payload| payload.len()),
             statement: Some(statement),
-            ..Self::default()
         }
     }
 }
 
-/// Get a request's statement and the name of its token
+/// Get a request's statement and its caller
 #[utoipa::path(
     get, path = "/v1/requests/{id}/submission", tag = "requests", params(("id" = String, Path)),
     responses((status = 200, description = "What was submitted", body = SubmissionView), (status = 404)),
@@ -72,20 +81,17 @@ pub(super) async fn get_submission(
     let stored = load_request(&state, &caller, &id).await?;
     jobs.build_large_response(caller.token.token_hash, &state.reader, move |reader| {
         let statement = reader.get_statement(stored.sequence)?;
-        let mut view = statement
-            .map(SubmissionView::from_statement)
-            .unwrap_or_default();
-        view.token_id = (stored.origin.as_ref()).map(|origin| origin.token_id.clone());
-        if let Some(token_id) = &view.token_id {
-            // In this order, so that a concurrent revocation hides no name.
-            if let Some(token) = reader.find_token(token_id) {
-                view.token_name = Some(token.name.clone());
-            } else if let Some(token) = reader.find_revoked_token(token_id)? {
-                view.token_name = Some(token.record.name);
-                view.token_revoked_at_unix_ms = Some(token.revoked_at_unix_ms);
-            }
-        }
-        Ok(Json(view))
+        let token_id = (stored.origin.as_ref()).map(|origin| origin.token_id.clone());
+        let revoked_token = token_id.as_ref().map(|id| reader.find_revoked_token(id));
+        Ok(Json(SubmissionView {
+            token_revoked_at_unix_ms: (revoked_token.transpose()?.flatten())
+                .map(|token| token.revoked_at_unix_ms),
+            token_id,
+            attribution: Attribution::new(&stored, &mut TokenNames::new(reader))?,
+            content: statement
+                .map(ContentView::from_statement)
+                .unwrap_or_default(),
+        }))
     })
     .await
 }

@@ -78,10 +78,17 @@ async fn scoped_token_reaches_only_its_groups() {
     ] {
         scoped.get(path).await.expect_problem(403, "forbidden");
     }
-    assert_eq!(
-        scoped.get("/v1/requests").await.json,
-        json!({"items": [own], "next_cursor": null})
-    );
+    let mut page = scoped.get("/v1/requests").await.json;
+    for list_field in [
+        "requester_key",
+        "source_address",
+        "statement_hash",
+        "token_name",
+    ] {
+        let item = page["items"][0].as_object_mut().unwrap();
+        assert!(item.remove(list_field).unwrap().is_string());
+    }
+    assert_eq!(page, json!({"items": [own], "next_cursor": null}));
     let groups = scoped.get("/v1/groups?limit=1").await.json;
     assert_eq!(
         (get_id(&groups["items"][0]), &groups["next_cursor"]),

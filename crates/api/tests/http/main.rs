@@ -11,6 +11,7 @@ mod replays;
 mod requests;
 mod retention;
 mod revocation;
+mod search;
 mod server;
 mod slow_clients;
 mod status;

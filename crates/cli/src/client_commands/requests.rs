@@ -1,16 +1,18 @@
 //! `frostproof requests`.
 
 use anyhow::Result;
+use clap::builder::NonEmptyStringValueParser;
 use frostproof_client::{RequestFilter, RequestState, RequestStatus};
 use frostproof_protocol::{Name, RequestId};
+use jiff::Timestamp;
 use serde_json::{Value, json};
 
 use super::{connection::Connection, output::*};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Show this request, what it signed and the name of its token
-    #[arg(conflicts_with_all = ["group", "release", "state", "token_id", "limit"])]
+    /// Show this request, what it signed and for whom
+    #[arg(conflicts_with_all = ["group", "release", "state", "token_id", "digest", "name", "requester", "since", "until", "limit"])]
     id: Option<RequestId>,
     /// Only requests of this group
     #[arg(long)]
@@ -24,6 +26,21 @@ pub struct Arguments {
     /// Only requests that this token submitted, even if it is revoked
     #[arg(long, value_name = "ID")]
     token_id: Option<String>,
+    /// Only requests about this digest of a file or payload, such as sha256:HEX
+    #[arg(long, value_name = "ALGORITHM:HEX")]
+    digest: Option<String>,
+    /// Only requests with an in-toto subject of this whole name
+    #[arg(long, value_parser = NonEmptyStringValueParser::new())]
+    name: Option<String>,
+    /// Only requests of this requester's key or name, or of a token or trusted publisher of this name
+    #[arg(long, value_name = "KEY|NAME", value_parser = NonEmptyStringValueParser::new())]
+    requester: Option<String>,
+    /// Only requests accepted from this time on, such as 2030-01-31T00:00:00Z
+    #[arg(long, value_name = "TIME")]
+    since: Option<Timestamp>,
+    /// Only requests accepted before this time
+    #[arg(long, value_name = "TIME")]
+    until: Option<Timestamp>,
     /// The most requests to list, newest first
     #[arg(long, value_name = "COUNT", default_value_t = 100)]
     limit: usize,
@@ -54,6 +71,11 @@ impl Arguments {
             release: self.release,
             state: self.state,
             token_id: self.token_id,
+            digest: self.digest,
+            name: self.name,
+            requester: self.requester,
+            since: self.since.map(|time| time.to_string()),
+            until: self.until.map(|time| time.to_string()),
         };
         let (mut requests, mut cursor) = (Vec::new(), None);
         loop {
@@ -68,7 +90,7 @@ impl Arguments {
         requests.truncate(self.limit);
         self.output.print_result(
             &json!({"items": requests, "truncated": is_truncated}),
-            || format_requests(&requests),
+            || format_listing(&requests),
         )?;
         if is_truncated {
             print_diagnostic(&format!(
@@ -83,6 +105,36 @@ impl Arguments {
 pub(super) fn format_requests(requests: &[RequestStatus]) -> String {
     let headings = ["ID", "GROUP", "STATE", "ACCEPTED", "TOKEN ID", "RELEASE"];
     format_table(headings, requests.iter().map(format_row))
+}
+
+/// Only a listing says for whom each request was made.
+fn format_listing(requests: &[RequestStatus]) -> String {
+    let headings = [
+        "ID",
+        "GROUP",
+        "STATE",
+        "ACCEPTED",
+        "TOKEN ID",
+        "TOKEN NAME",
+        "SOURCE",
+        "RELEASE",
+    ];
+    let format_listed_row = |request: &RequestStatus| {
+        let ([id, group, state, accepted, token_id, release], fields) =
+            (format_row(request), &request.other_fields);
+        let mut source = format_value(fields.get("source_address"));
+        if let Some(address) = fields
+            .get("forwarded_for")
+            .and_then(|list| list.as_array()?.last())
+        {
+            source = format!("{} via {source}", format_value(Some(address)));
+        }
+        let token_name = format_value(fields.get("token_name"));
+        [
+            id, group, state, accepted, token_id, token_name, source, release,
+        ]
+    };
+    format_table(headings, requests.iter().map(format_listed_row))
 }
 
 fn format_row(request: &RequestStatus) -> [String; 6] {

@@ -24,6 +24,21 @@ fn shows_status_groups_and_pages_of_requests() {
         1010
     );
     assert_eq!(harness.list_request_ids("--group group-1"), [id]);
+    let search = "--name package-1009 --requester admin --since 2020-01-01T00:00:00+02:00";
+    let found = &harness.run_json_command(&format!("requests {search}"), 0)["items"][0];
+    let digest = found["subjects"][0]["digests"][0].as_str().unwrap();
+    let listing = harness
+        .run_command(&format!("requests --digest {digest}"), 0)
+        .stdout;
+    assert_eq!(listing.lines().count(), 2);
+    for expected in [found["id"].as_str().unwrap(), "admin", "127.0.0.1"] {
+        assert_contains(&listing, expected);
+    }
+    assert!(
+        harness
+            .list_request_ids("--until 2020-01-01T00:00:00Z")
+            .is_empty()
+    );
     let newest = harness.run_command("requests --limit 1", 0);
     assert_contains(&newest.stdout, id);
     assert_eq!(newest.stdout.lines().count(), 2);

@@ -2,18 +2,21 @@
 //!
 //! The requests take the store's ordinary write path, but not the log. Nothing is signed: the signatures are random bytes.
 
-use std::{fs::File, sync::Arc, time::Instant};
+use std::{collections::BTreeMap, fs::File, sync::Arc, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use frostproof::cluster::{Cluster, NodeRole};
 use frostproof_client::{Client, ClientOptions, RequestFilter, RequestState};
+use frostproof_formats::get_subjects;
 use frostproof_protocol::{
     Canonical, Hash, Name, Priority, PublicKey, RequesterSignature, Signature, Statement,
     wire::AttemptSummary,
 };
 use frostproof_store::{
-    Command, Outcome, Request, RequestHeader, RequestOrigin, RequestResult, derive_request_id,
+    CallerIdentity, Command, Outcome, Request, RequestHeader, RequestOrigin, RequestResult,
+    derive_request_id,
 };
+use jiff::Timestamp;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rand_distr::Zipf;
 use rayon::prelude::*;
@@ -25,9 +28,38 @@ use crate::{
 };
 
 const BATCH_REQUEST_COUNT: u64 = 2000;
+const CALLER_NAME: &str = "prefill";
 const READ_COUNT_PER_GATEWAY: usize = 300;
 /// The history starts on 2026-01-01 and has one request per millisecond.
 const FIRST_UNIX_MS: u64 = 1_767_225_600_000;
+
+/// Returns a filter that only this request matches.
+type CreateFilter = fn(&Request) -> RequestFilter;
+
+const SEARCHES: [(&str, CreateFilter); 3] = [
+    ("digest_search", |request| RequestFilter {
+        digest: get_subjects(&request.statement).digests.pop(),
+        ..RequestFilter::default()
+    }),
+    ("name_search", |request| RequestFilter {
+        name: get_subjects(&request.statement).names.pop(),
+        ..RequestFilter::default()
+    }),
+    ("time_search", |request| {
+        let [since, until] = [0, 1].map(|offset_ms| {
+            let unix_ms = request.header.accepted_at_unix_ms + offset_ms;
+            Timestamp::from_millisecond(unix_ms as i64)
+                .ok()
+                .map(|time| time.to_string())
+        });
+        RequestFilter {
+            requester: Some(CALLER_NAME.to_owned()),
+            since,
+            until,
+            ..RequestFilter::default()
+        }
+    }),
+];
 
 /// Derives each request from its sequence alone, so that a look-up can be checked.
 pub(super) struct History<'a> {
@@ -36,6 +68,7 @@ pub(super) struct History<'a> {
     /// Each id with its descriptor hash.
     groups: Vec<(Name, Hash)>,
     coordinator: Name,
+    caller: Arc<CallerIdentity>,
     group_distribution: Zipf<f64>,
 }
 
@@ -52,6 +85,12 @@ impl<'a> History<'a> {
             cluster,
             groups: groups.collect::<Result<_>>()?,
             coordinator: "coordinator-0".parse()?,
+            caller: Arc::new(CallerIdentity {
+                name: CALLER_NAME.to_owned(),
+                claims: Default::default(),
+                source_address: [192, 0, 2, 1].into(),
+                forwarded_for: Vec::new(),
+            }),
             group_distribution: Zipf::new(cluster.groups.len() as f64, 1.0)?,
         })
     }
@@ -102,9 +141,10 @@ impl<'a> History<'a> {
         Ok(rustix::fs::syncfs(File::open(&first.data_dir)?)?)
     }
 
-    /// Times look-ups and pages at random positions on each gateway, and checks the answers.
+    /// Times look-ups, pages and searches at random positions on each gateway, and checks the answers.
     pub(super) async fn time_reads(&self, figures: &mut Figures) -> Result<()> {
         let (mut lookup_ms, mut page_ms, mut group_page_ms) = (Vec::new(), Vec::new(), Vec::new());
+        let mut search_ms = BTreeMap::<_, Vec<_>>::new();
         let mut rng = StdRng::seed_from_u64(0);
         let get_elapsed_ms = |started_at: Instant| started_at.elapsed().as_secs_f64() * 1000.0;
         for url in &self.cluster.gateway_urls {
@@ -113,7 +153,7 @@ impl<'a> History<'a> {
                 let sequence = rng.random_range(0..self.prefill.request_count.get());
                 (sequence, self.create_request(sequence))
             };
-            for _ in 0..READ_COUNT_PER_GATEWAY {
+            for read_index in 0..READ_COUNT_PER_GATEWAY {
                 let (_, (Request { header, .. }, _, outcome)) = draw_request();
                 let started_at = Instant::now();
                 let status = client.get_request(&header.id).await;
@@ -145,13 +185,34 @@ impl<'a> History<'a> {
                         header.id
                     );
                 }
+                let (name, create_filter) = SEARCHES[read_index % SEARCHES.len()];
+                let (_, (request, ..)) = draw_request();
+                let (filter, started_at) = (create_filter(&request), Instant::now());
+                let page = client.list_requests(&filter, None).await?;
+                search_ms
+                    .entry(name)
+                    .or_default()
+                    .push(get_elapsed_ms(started_at));
+                ensure!(
+                    page.next_cursor.is_none()
+                        && page
+                            .items
+                            .iter()
+                            .map(|item| item.id)
+                            .eq([request.header.id]),
+                    "gateway {url}: {filter:?} does not yield exactly {}",
+                    request.header.id
+                );
             }
         }
         for (name, samples_ms) in [
             ("lookup", lookup_ms),
             ("page", page_ms),
             ("group_page", group_page_ms),
-        ] {
+        ]
+        .into_iter()
+        .chain(search_ms)
+        {
             figures.insert_percentiles(name, samples_ms.into_iter().collect());
         }
         Ok(())
@@ -200,7 +261,7 @@ impl<'a> History<'a> {
             descriptor_hash: *descriptor_hash,
             call_id: rng.random(),
             token_id: "0".repeat(16),
-            caller: None,
+            caller: Some(self.caller.clone()),
         };
         (Request { header, statement }, origin, outcome)
     }

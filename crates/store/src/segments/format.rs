@@ -3,13 +3,14 @@
 //! The data file alternates blocks of [`StatusRow`]s with blocks of their statements, so that a
 //! listing reads no payload. The index file is a function of the data file, and stays on the gateway
 //! when that is archived. It has a block of [`IndexRow`]s for each such pair, and a last block with
-//! the first sequence of each. Rows are in Borsh. A change needs a new [`SegmentRecord::version`].
+//! the first sequence of each. Rows are in Borsh. A change, also of the subjects that a statement
+//! yields, needs a new [`SegmentRecord::version`].
 
 use std::{fmt, io, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use frostproof_protocol::{Hash, Name, RequestId};
+use frostproof_protocol::{Hash, Name, RequestId, Statement};
 
 use super::block_file::{BlockFileWriter, FileSummary, create_format_error, split_rows};
 use crate::{
@@ -43,9 +44,6 @@ pub struct SegmentRecord {
     pub(crate) index: FileSummary,
     /// The requests that retention has not deleted.
     pub(crate) live_count: u32,
-    /// Lets a search by time skip the segment.
-    pub(crate) first_accepted_at_unix_ms: u64,
-    pub(crate) last_accepted_at_unix_ms: u64,
 }
 
 #[derive(BorshDeserialize)]
@@ -54,10 +52,6 @@ pub(super) struct StatusRow {
     header: RequestHeader,
     origin: Option<RequestOrigin>,
     outcome: Outcome,
-    statement_bytes: u32,
-    /// Tagged values, for attribution and search: a subject's name or digest, a token's claims, a
-    /// source address. No tag is assigned yet, and a reader skips those that it does not know.
-    _attributes: Vec<(u16, Vec<u8>)>,
 }
 
 /// What `apply` needs to know about a request, so that it never reads the archive.
@@ -68,6 +62,7 @@ pub(crate) struct IndexRow {
     pub(crate) group: Name,
     pub(crate) statement_hash: Hash,
     pub(crate) statement_bytes: u32,
+    pub(crate) accepted_at_unix_ms: u64,
     /// Under which the term index lists the request, beside its id.
     terms: Vec<Term>,
     /// Of a refused request.
@@ -115,21 +110,25 @@ impl SegmentRecord {
     /// Verifies the data file, and derives the index from it.
     pub(crate) fn derive_index(&self, data_file: &Bytes) -> io::Result<EncodedIndex> {
         let mut index = IndexWriter::new()?;
+        let mut status_block = Bytes::new();
         self.data.verify_file(data_file, |block_index, block| {
-            if block_index % 2 == 1 {
-                return index.finish_block();
+            if block_index % 2 == 0 {
+                status_block = block;
+                return Ok(());
             }
-            split_rows(&block).try_for_each(|row| {
+            for (row, statement) in split_rows(&status_block).zip(split_rows(&block)) {
                 let row: StatusRow = borsh::from_slice(row)?;
-                let (origin, outcome) = (row.origin.as_ref(), &row.outcome);
+                let statement: Statement = borsh::from_slice(statement)?;
                 index.append_row(
                     row.sequence,
                     &row.header,
-                    origin,
-                    outcome,
-                    row.statement_bytes,
-                )
-            })
+                    row.origin.as_ref(),
+                    &row.outcome,
+                    statement.get_size_bytes() as u32,
+                    &Term::from_subjects(&statement),
+                )?;
+            }
+            index.finish_block()
         })?;
         let index = index.finish_file()?;
         match (self.version, index.summary) == (VERSION, self.index) {
@@ -172,16 +171,9 @@ pub(super) fn encode_segment(
             let (header, origin) = (&recent.request.header, recent.origin.as_deref());
             let outcome = recent.outcome.as_deref().expect("the request is finished");
             let statement_bytes = recent.request.statement.get_size_bytes() as u32;
-            let attributes: &[(u16, Vec<u8>)] = &[];
-            data.append_row(&(
-                sequence,
-                header,
-                origin,
-                outcome,
-                statement_bytes,
-                attributes,
-            ))?;
-            index.append_row(*sequence, header, origin, outcome, statement_bytes)?;
+            data.append_row(&(sequence, header, origin, outcome))?;
+            let terms = recent.get_subject_terms();
+            index.append_row(*sequence, header, origin, outcome, statement_bytes, terms)?;
             row_count += 1;
             block_bytes += statement_bytes as usize;
             if block_bytes >= BLOCK_STATEMENT_BYTES {
@@ -196,8 +188,6 @@ pub(super) fn encode_segment(
         data.finish_block()?;
     }
     let ((data, data_file), index) = (data.finish_file(), index.finish_file()?);
-    let accepted_times =
-        || (requests.iter()).map(|(_, recent)| recent.request.header.accepted_at_unix_ms);
     let record = SegmentRecord {
         version: VERSION,
         number,
@@ -205,8 +195,6 @@ pub(super) fn encode_segment(
         data,
         index: index.summary,
         live_count: requests.len() as u32,
-        first_accepted_at_unix_ms: accepted_times().min().unwrap_or(0),
-        last_accepted_at_unix_ms: accepted_times().max().unwrap_or(0),
     };
     Ok(EncodedSegment {
         record,
@@ -255,13 +243,16 @@ impl IndexWriter {
         origin: Option<&RequestOrigin>,
         outcome: &Outcome,
         statement_bytes: u32,
+        subject_terms: &[Term],
     ) -> io::Result<()> {
         let is_refused = matches!(outcome.result, RequestResult::Refused { .. });
+        let caller = origin.and_then(|origin| origin.caller.as_deref());
         let labels = [
             (TermKind::Group, Some(&*header.group)),
             (TermKind::Release, header.release.as_deref()),
             (TermKind::Token, origin.map(|origin| &*origin.token_id)),
             (TermKind::Refused, is_refused.then_some("")),
+            (TermKind::Caller, caller.map(|caller| &*caller.name)),
         ];
         let row = IndexRow {
             sequence,
@@ -269,8 +260,13 @@ impl IndexWriter {
             group: header.group.clone(),
             statement_hash: header.statement_hash,
             statement_bytes,
+            accepted_at_unix_ms: header.accepted_at_unix_ms,
             terms: (labels.into_iter())
                 .filter_map(|(kind, label)| Some(Term::from_label(kind, label?)))
+                .chain([Term::from_requester_key(
+                    &header.authorization.requester_key,
+                )])
+                .chain(subject_terms.iter().copied())
                 .collect(),
             tombstone: Tombstone::from_refusal(header, origin, outcome),
         };

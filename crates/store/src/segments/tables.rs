@@ -10,6 +10,7 @@ use crate::{
     Totals,
     backend::{Backend, Order, create_corruption_error},
     keys::Table,
+    recent_requests::RecentRequest,
     transaction::Transaction,
 };
 
@@ -37,8 +38,38 @@ pub(crate) struct ClosedSegment {
     pub(crate) sequences: Vec<u64>,
 }
 
-/// Each segment that has requests in a bucket, with the range of those.
-type Bucket = Vec<(u64, Range<u64>)>;
+/// The requests that one segment has in one bucket.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct SegmentPart {
+    pub(crate) segment_number: u64,
+    pub(crate) sequences: Range<u64>,
+    /// The earliest and the latest.
+    pub(crate) accepted_unix_ms: [u64; 2],
+}
+
+type Bucket = Vec<SegmentPart>;
+
+impl SegmentPart {
+    /// `requests` are sorted by sequence.
+    pub(crate) fn from_requests(
+        segment_number: u64,
+        requests: &[(u64, RecentRequest)],
+    ) -> Vec<Self> {
+        let create_part = |part: &[(u64, RecentRequest)]| {
+            let times = (part.iter()).map(|(_, recent)| recent.request.header.accepted_at_unix_ms);
+            Self {
+                segment_number,
+                sequences: part[0].0..part[part.len() - 1].0 + 1,
+                accepted_unix_ms: (times.minmax().into_option())
+                    .expect("a part has a request")
+                    .into(),
+            }
+        };
+        (requests.chunk_by(|left, right| left.0 / BUCKET_SIZE == right.0 / BUCKET_SIZE))
+            .map(create_part)
+            .collect()
+    }
+}
 
 impl SegmentState {
     /// Returns ranges that hold the pending requests and those of the open segment, and no indexed one.
@@ -78,20 +109,20 @@ impl Transaction<'_> {
         self.read(&Table::SegmentRecord.build_sequence_key(number))
     }
 
-    /// `sequences` ascend.
     pub(crate) fn add_segment_record(
         &mut self,
         record: &SegmentRecord,
-        sequences: &[u64],
+        parts: Vec<SegmentPart>,
     ) -> io::Result<()> {
         self.put(
             Table::SegmentRecord.build_sequence_key(record.number),
             record,
         );
-        for part in sequences.chunk_by(|left, right| left / BUCKET_SIZE == right / BUCKET_SIZE) {
-            let key = Table::SegmentsBySequence.build_sequence_key(part[0] / BUCKET_SIZE);
+        for part in parts {
+            let key =
+                Table::SegmentsBySequence.build_sequence_key(part.sequences.start / BUCKET_SIZE);
             let mut bucket: Bucket = self.read(&key)?.unwrap_or_default();
-            bucket.push((record.number, part[0]..part[part.len() - 1] + 1));
+            bucket.push(part);
             self.put(key, &bucket);
         }
         Ok(())
@@ -106,8 +137,9 @@ impl Transaction<'_> {
         for bucket_number in sequences.start / BUCKET_SIZE..sequences.end.div_ceil(BUCKET_SIZE) {
             let key = Table::SegmentsBySequence.build_sequence_key(bucket_number);
             let bucket: Bucket = self.read(&key)?.unwrap_or_default();
-            numbers.extend(bucket.into_iter().filter_map(|(number, range)| {
-                (range.start < sequences.end && sequences.start < range.end).then_some(number)
+            numbers.extend(bucket.into_iter().filter_map(|part| {
+                (part.sequences.start < sequences.end && sequences.start < part.sequences.end)
+                    .then_some(part.segment_number)
             }));
         }
         (numbers.into_iter().sorted().dedup())
@@ -144,6 +176,22 @@ pub(crate) fn scan_segment_records(
     let [start, end] =
         [numbers.start, numbers.end].map(|number| Table::SegmentRecord.build_sequence_key(number));
     (backend.scan(start..end, Order::Ascending)).map(|entry| borsh::from_slice(&entry?.1))
+}
+
+/// Returns the parts in the buckets that cover `sequences`, from the last bucket to the first.
+pub(crate) fn scan_parts(
+    backend: &dyn Backend,
+    sequences: &Range<u64>,
+) -> impl Iterator<Item = io::Result<SegmentPart>> + use<> {
+    let first_number = sequences.start / BUCKET_SIZE;
+    let [start, end] = [
+        first_number,
+        sequences.end.div_ceil(BUCKET_SIZE).max(first_number),
+    ]
+    .map(|number| Table::SegmentsBySequence.build_sequence_key(number));
+    (backend.scan(start..end, Order::Descending))
+        .map(|entry| borsh::from_slice::<Bucket>(&entry?.1))
+        .flatten_ok()
 }
 
 /// Adds the segments to the term index that it lacks.

@@ -133,7 +133,7 @@ impl Shared {
 }
 
 /// Returns the union, as sorted ranges that do not touch.
-pub(super) fn join_ranges(ranges: impl Iterator<Item = Range<u64>>) -> Vec<Range<u64>> {
+pub(crate) fn join_ranges(ranges: impl Iterator<Item = Range<u64>>) -> Vec<Range<u64>> {
     (ranges.sorted_by_key(|range| range.start))
         .coalesce(|left, right| match right.start <= left.end {
             true => Ok(left.start..left.end.max(right.end)),

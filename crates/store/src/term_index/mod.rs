@@ -1,4 +1,4 @@
-//! Finds the sequences of the segments' requests by id, group, release, token or state.
+//! Finds the sequences of the segments' requests by id, label, state, subject or requester.
 //!
 //! The index is local to a gateway and derived from the segments' index files, so no snapshot or
 //! backup holds it, and a lost or damaged part is built again. Each segment adds one sorted run, and
@@ -22,12 +22,15 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use frostproof_protocol::RequestId;
+use frostproof_formats::list_subjects;
+use frostproof_protocol::{PublicKey, RequestId, Statement};
 use itertools::Itertools;
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::merging::join_ranges;
 use self::{
-    merging::{Merges, join_ranges},
+    merging::Merges,
     run::{FilterProbe, Run, RunContents},
 };
 use crate::{
@@ -46,6 +49,12 @@ pub(crate) enum TermKind {
     Token = 4,
     /// With an empty label.
     Refused = 5,
+    /// Of a subject, as `ALGORITHM:HEX`.
+    Digest = 6,
+    SubjectName = 7,
+    RequesterKey = 8,
+    /// The name of a token or a trusted publisher.
+    Caller = 9,
 }
 
 /// A kind, and the first 56 bits of an id or of a label's XXH3.
@@ -54,6 +63,9 @@ pub(crate) struct Term(u64);
 
 /// A term and the sequence of a request.
 pub(crate) type Entry = (Term, u64);
+
+/// Sorted and distinct. Most statements have one name and one digest.
+pub(crate) type SubjectTerms = SmallVec<[Term; 2]>;
 
 pub(crate) struct TermIndex(Arc<Shared>);
 
@@ -85,6 +97,23 @@ impl Term {
 
     pub(crate) fn from_label(kind: TermKind, label: &str) -> Self {
         Self::new(kind, xxh3_64(label.as_bytes()))
+    }
+
+    pub(crate) fn from_requester_key(key: &PublicKey) -> Self {
+        Self::new(TermKind::RequesterKey, xxh3_64(&key.0))
+    }
+
+    /// Every subject counts, so that no digest can be hidden behind many others.
+    pub(crate) fn from_subjects(statement: &Statement) -> SubjectTerms {
+        let mut terms = SubjectTerms::new();
+        for subject in list_subjects(statement) {
+            let digests = subject.digests.iter();
+            terms.extend(digests.map(|digest| Self::from_label(TermKind::Digest, digest)));
+            terms.extend((subject.name).map(|name| Self::from_label(TermKind::SubjectName, &name)));
+        }
+        terms.sort_unstable();
+        terms.dedup();
+        terms
     }
 
     fn new(kind: TermKind, hash: u64) -> Self {

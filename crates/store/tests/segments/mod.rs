@@ -2,6 +2,7 @@
 
 mod archive;
 mod damage;
+mod search;
 
 use std::{collections::BTreeSet, io};
 

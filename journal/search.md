@@ -1,0 +1,1 @@
+# Search by digest, name, requester and time
