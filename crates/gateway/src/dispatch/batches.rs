@@ -40,7 +40,9 @@ impl Dispatcher {
         }
         self.refusals.propose_refusals(context);
         if self.queues.take_new_credit() {
-            self.coordinators.update_windows();
+            let now = context.now.monotonic;
+            (self.coordinators)
+                .update_windows(self.backfill_window.live_calls.has_recent_call(now));
         }
         let starved_classes = [TrafficClass::Backfill, TrafficClass::Release]
             .map(|class| self.is_starved(class).then_some(class));

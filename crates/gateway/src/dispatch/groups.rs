@@ -66,6 +66,8 @@ pub(super) struct GroupState {
     /// The time of the last acceptance, and how many small live requests in a row had that time.
     last_acceptance: (u64, usize),
     latency: LatencyEstimator,
+    /// The least latency of a single request, with both of its commits.
+    min_latency: Option<Duration>,
     /// Backfill queues behind live requests, whose timeouts it must not lengthen.
     backfill_latency: Option<Box<LatencyEstimator>>,
 }
@@ -75,8 +77,6 @@ pub(super) struct GroupState {
 pub(super) struct Share {
     /// Their bytes are only those of large requests.
     pub loads: ByClass<Load>,
-    /// The least latency of a single request, with both of its commits.
-    min_latency: Option<Duration>,
     pub last_sent_at: Option<Duration>,
     /// The coordinator has failed a request that it tried at or after this time (S3).
     pub last_tried_at: Option<Duration>,
@@ -87,13 +87,6 @@ pub(super) struct Share {
     pub sampled_id: Option<RequestId>,
     /// Whether `sampled_id` has entered the coordinator's rating.
     pub is_sample_rated: bool,
-}
-
-impl Share {
-    /// Returns the minimum before this sample.
-    pub(super) fn record_latency(&mut self, latency: Duration) -> Option<Duration> {
-        (self.min_latency).replace(self.min_latency.map_or(latency, |min| min.min(latency)))
-    }
 }
 
 /// A group with requests that no coordinator gets signed.
@@ -134,6 +127,7 @@ impl Groups {
                 shares: Vec::new(),
                 last_acceptance: (0, 0),
                 latency: LatencyEstimator::default(),
+                min_latency: None,
                 backfill_latency: None,
             });
             self.states.len() - 1
@@ -243,6 +237,11 @@ impl GroupState {
             true => TrafficClass::Release,
             false => TrafficClass::Single,
         }
+    }
+
+    /// Returns the minimum before this sample.
+    pub(super) fn update_min_latency(&mut self, latency: Duration) -> Option<Duration> {
+        (self.min_latency).replace(self.min_latency.map_or(latency, |min| min.min(latency)))
     }
 
     /// Returns whether the edition lists the group, but not the request's requester or format.

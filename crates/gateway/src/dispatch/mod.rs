@@ -12,6 +12,7 @@ mod declines;
 mod groups;
 mod hedges;
 mod links;
+mod live_calls;
 mod queues;
 mod refusals;
 mod request;
@@ -123,7 +124,7 @@ impl Dispatcher {
         self.request_counts[class] += 1;
         if class == TrafficClass::Single {
             let (now, unix_ms) = (context.now.monotonic, request.header.accepted_at_unix_ms);
-            (self.backfill_window).record_live_request(now, unix_ms, self.is_leading);
+            (self.backfill_window.live_calls).record_request(now, unix_ms, self.is_leading);
         }
         self.deadlines.add_request(sequence, &request.header);
         let previous = (self.requests).insert(

@@ -88,6 +88,8 @@ pub(super) struct DispatchRecord {
     is_probe: bool,
     /// False if it was closed only because the link ended.
     pub has_failed: bool,
+    /// Its lease ended without any answer.
+    pub was_ignored: bool,
     pub confirmation: Option<Box<Confirmation>>,
 }
 
@@ -304,6 +306,7 @@ impl PendingRequest {
             is_adopted: !is_timed,
             is_probe,
             has_failed: false,
+            was_ignored: false,
             confirmation,
         });
         self.dispatch_count = self.dispatch_count.saturating_add(1);

@@ -127,10 +127,8 @@ impl Dispatcher {
             let latency = (answer.received_at)
                 .saturating_sub(timed_from + compute_transfer_time(pending.get_size_bytes()));
             let is_sampled = self.groups[group_index].get_share(index).sampled_id == Some(id);
-            let is_late = is_sampled
-                && (self.coordinators.record_latency(index, latency)
-                    || self.groups.is_outlier(group_index, latency));
-            self.groups.record_latency(pending, latency, is_sampled);
+            let is_late = is_sampled && self.record_result_latency(index, group_index, latency);
+            (self.groups).record_latency(&self.requests[&id], latency, is_sampled);
             if is_sampled {
                 self.rate_coordinator(context, id, index, is_late);
             }
@@ -149,6 +147,7 @@ impl Dispatcher {
         (context.metrics.signing_duration.0).observe(duration_ms as f64 / 1000.0);
         self.coordinators.record_signature(now, class);
         if class == TrafficClass::Backfill {
+            self.demote_dropping_coordinators(context, id, index);
             let signing_time = self.coordinators.get_max_signing_delay();
             (self.backfill_window.total_window).record_result(now, signing_time);
         }
@@ -176,15 +175,49 @@ impl Dispatcher {
         context.create_finish_command(key.sequence, id, result)
     }
 
+    /// Returns whether the result is late.
+    pub(super) fn record_result_latency(
+        &mut self,
+        index: CoordinatorIndex,
+        group_index: GroupIndex,
+        latency: Duration,
+    ) -> bool {
+        self.coordinators.record_latency(index, latency)
+            || (self.groups).is_outlier(
+                group_index,
+                self.coordinators.subtract_distance(index, latency),
+            )
+    }
+
+    /// The coordinator at `signing_index` has signed the request, so no fault of the group explains
+    /// why another held it for a whole lease without an answer. Backfill's latency rates no coordinator.
+    fn demote_dropping_coordinators(
+        &mut self,
+        context: &Context,
+        id: RequestId,
+        signing_index: CoordinatorIndex,
+    ) {
+        let now = context.now.monotonic;
+        for record in &self.requests[&id].dispatches {
+            let index = record.coordinator_index;
+            if record.was_ignored && index != signing_index {
+                let is_new = self.coordinators[index]
+                    .rating
+                    .record_drop(now, record.sent_at);
+                context.metrics.coordinator_demotions.inc_by(is_new.into());
+            }
+        }
+    }
+
     pub(super) fn finish_sample(&mut self, now: Duration, sample: CommittingSample) {
         // The result's commit also stands for the request's, which another gateway may have timed.
         let latency = (now - sample.sent_at) + (now - sample.proposed_at);
-        let share = self.groups[sample.group_index].get_share_mut(sample.coordinator_index);
+        let latency = (self.coordinators).subtract_distance(sample.coordinator_index, latency);
         let sample = LiveSample {
             sent_at: sample.sent_at,
             latency,
             signing_time: sample.proposed_at - sample.sent_at,
-            min_latency: share.record_latency(latency),
+            min_latency: self.groups[sample.group_index].update_min_latency(latency),
         };
         (self.backfill_window).record_live_result(now, sample, self.coordinators.get_bulk_load());
         self.queues.record_new_credit();

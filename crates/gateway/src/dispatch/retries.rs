@@ -36,23 +36,20 @@ impl Dispatcher {
                 confirmation.ping_awaited_members(context, group);
             }
             // A coordinator that reaches no signer holds its requests without an answer, on any link.
-            if record.get_state() == DispatchState::Active
+            let was_ignored = record.get_state() == DispatchState::Active
                 && !record.is_adopted
-                && self.coordinators[index].has_ready_signers
-            {
+                && self.coordinators[index].has_ready_signers;
+            if was_ignored {
                 self.coordinators[index].last_ignored_at = Some(record.sent_at);
-                // Backfill's latency rates no coordinator, and it may be the only traffic.
-                if pending.class == TrafficClass::Backfill
-                    && self.coordinators.demote_ignoring(index)
-                {
-                    context.metrics.coordinator_demotions.inc();
-                }
             }
             // One request runs on, so that a group which needs longer than its lease gets measured.
             let state = match self.groups[pending.group_index].has_lapsed_dispatch {
                 true => DispatchState::Closed,
                 false => DispatchState::Lapsed,
             };
+            let pending = self.requests.get_mut(&id).expect("the request is pending");
+            let record = pending.find_dispatch_mut(index);
+            record.expect("the dispatch is recorded").was_ignored |= was_ignored;
             return self.fail_dispatch(context, id, index, state);
         }
         let Stage::Running {

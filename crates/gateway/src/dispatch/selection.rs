@@ -73,14 +73,19 @@ pub(super) fn select_coordinator(
     } else {
         let get_tier = |index: CoordinatorIndex| {
             let state = &coordinators[index];
-            // Backfill spreads over all regions, and its failures soon reach every coordinator.
+            // Backfill spreads over the other coordinators of all regions, and its failures soon reach every coordinator.
             let is_backfill = class == TrafficClass::Backfill;
             let distance = (!is_backfill && !state.is_nearest).then(|| {
                 let delay = state.distance.get_signing_delay().unwrap_or_default();
                 delay.as_micros() / MIN_MARGIN.as_micros()
             });
             let is_failing = (is_retry || is_backfill) && group.get_share(index).is_failing;
-            (is_failing, !state.is_preferred(), distance)
+            (
+                is_failing,
+                !state.is_preferred(),
+                is_backfill && state.is_reserved,
+                distance,
+            )
         };
         let best_tier = available.clone().map(get_tier).min();
         (available.filter(|index| Some(get_tier(*index)) == best_tier && has_capacity(index)))

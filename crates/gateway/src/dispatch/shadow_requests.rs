@@ -33,6 +33,7 @@ impl Dispatcher {
         let due = self.coordinators.iter_responsive().find(|(index, state)| {
             !state.is_preferred()
                 && state.has_ready_signers
+                && !state.rating.has_drop_penalty(context.now.monotonic)
                 && *index != selected_index
                 && !self.timers.contains(&Timer::ShadowRequest(*index))
         });
@@ -70,8 +71,7 @@ impl Dispatcher {
             return;
         };
         let latency = context.now.monotonic.saturating_sub(shadow_request.sent_at);
-        let is_late = self.coordinators.record_latency(index, latency)
-            || self.groups.is_outlier(shadow_request.group_index, latency);
+        let is_late = self.record_result_latency(index, shadow_request.group_index, latency);
         self.coordinators.record_result(index, is_late);
         if !is_late {
             self.timers.cancel(Timer::ShadowRequest(index));

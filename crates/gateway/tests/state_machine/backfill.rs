@@ -70,33 +70,95 @@ fn backfill_is_not_hedged_and_leaves_a_silent_coordinator_only_after_a_second() 
     assert_eq!(list_batches(&harness), [(TrafficClass::Backfill, 100); 2]);
 }
 
+/// Signs batches of backfill, except for one in `drop_interval` of the first coordinator's requests.
+/// Returns the number that went there.
+fn sign_batches(harness: &mut Harness, drop_interval: Option<usize>) -> usize {
+    let (faulty_key, mut faulty_count) = (harness.coordinators[0], 0);
+    harness.batch_sizes.clear();
+    for _ in 0..40 {
+        commit_requests(harness, "group-1", Priority::Backfill, 10);
+        commit_requests(harness, "group-2", Priority::Backfill, 10);
+        harness.advance_clock(1);
+        while let Some(dispatch) = harness.dispatches.pop_front() {
+            faulty_count += usize::from(dispatch.0 == faulty_key);
+            if dispatch.0 != faulty_key || drop_interval.is_none_or(|n| faulty_count % n != 0) {
+                harness.return_signature(&dispatch);
+            }
+        }
+    }
+    count_dispatches(harness, faulty_key, TrafficClass::Backfill)
+}
+
+fn count_dispatches(harness: &Harness, key: PublicKey, class: TrafficClass) -> usize {
+    (harness.batch_sizes.iter())
+        .filter(|batch| (batch.0, batch.1) == (key, class))
+        .map(|batch| batch.2)
+        .sum()
+}
+
+/// Lets the leases of the dropped requests end, and signs them elsewhere.
+fn sign_repeated_requests(harness: &mut Harness) {
+    harness.advance_clock(5100);
+    assert_ne!(harness.dispatches.len(), 0);
+    while let Some(dispatch) = harness.dispatches.pop_front() {
+        harness.return_signature(&dispatch);
+    }
+}
+
 #[test]
 fn coordinator_that_ignores_backfill_gets_none_until_it_answers_shadow_requests() {
     let mut harness = Harness::new();
-    let faulty_key = harness.coordinators[0];
-    // Returns the number of backfill requests that went to `faulty_key`.
-    let run_batches = |harness: &mut Harness, is_dropping: bool| -> usize {
-        harness.batch_sizes.clear();
-        for _ in 0..40 {
-            commit_requests(harness, "group-1", Priority::Backfill, 10);
-            commit_requests(harness, "group-2", Priority::Backfill, 10);
-            harness.advance_clock(1);
-            while let Some(dispatch) = harness.dispatches.pop_front() {
-                if !is_dropping || dispatch.0 != faulty_key {
-                    harness.return_signature(&dispatch);
-                }
-            }
-        }
-        (harness.batch_sizes.iter())
-            .filter(|(key, class, _)| (*key, *class) == (faulty_key, TrafficClass::Backfill))
-            .map(|(_, _, size)| size)
-            .sum()
-    };
-    assert_ne!(run_batches(&mut harness, true), 0);
-    harness.advance_clock(5100);
-    assert_eq!(run_batches(&mut harness, true), 0);
+    assert_ne!(sign_batches(&mut harness, Some(1)), 0);
+    sign_repeated_requests(&mut harness);
+    assert_eq!(sign_batches(&mut harness, Some(1)), 0);
     harness.advance_clock(1000);
-    assert_ne!(run_batches(&mut harness, false), 0);
+    assert_ne!(sign_batches(&mut harness, None), 0);
+}
+
+#[test]
+fn coordinator_that_drops_a_little_backfill_again_and_again_gets_none_for_ever_longer() {
+    let mut harness = Harness::new();
+    sign_batches(&mut harness, Some(100));
+    sign_repeated_requests(&mut harness);
+    assert_eq!(harness.metrics.coordinator_demotions.get(), 1);
+    for penalty_ms in [20_000, 80_000] {
+        assert_ne!(sign_batches(&mut harness, Some(100)), 0);
+        sign_repeated_requests(&mut harness);
+        harness.advance_clock(penalty_ms - 1000);
+        assert_eq!(sign_batches(&mut harness, Some(100)), 0);
+        harness.advance_clock(1000);
+    }
+}
+
+#[test]
+fn backfill_and_live_requests_use_different_coordinators() {
+    let mut harness = Harness::new();
+    harness.accepted_at_unix_ms = 1;
+    commit_requests(&mut harness, "group-2", Priority::Backfill, 200);
+    for _ in 0..10 {
+        commit_requests(&mut harness, "group-1", Priority::Normal, 1);
+        harness.advance_clock(1);
+    }
+    let [first, second] = harness.coordinators;
+    assert_eq!(
+        [
+            count_dispatches(&harness, first, TrafficClass::Single),
+            count_dispatches(&harness, second, TrafficClass::Backfill)
+        ],
+        [10, 200]
+    );
+}
+
+#[test]
+fn backfill_that_the_others_fail_reaches_the_coordinator_of_live_requests() {
+    let mut harness = Harness::new();
+    harness.accepted_at_unix_ms = 1;
+    commit_requests(&mut harness, "group-1", Priority::Normal, 1);
+    commit_requests(&mut harness, "group-2", Priority::Backfill, 50);
+    harness.advance_clock(5100);
+    let counts =
+        (harness.coordinators).map(|key| count_dispatches(&harness, key, TrafficClass::Backfill));
+    assert_eq!(counts, [50, 50]);
 }
 
 #[test]

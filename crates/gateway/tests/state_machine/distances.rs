@@ -88,3 +88,20 @@ fn coordinator_that_understates_its_signing_time_soon_gets_no_requests() {
         assert!(matches!(slow_counts, [1..=250, 0, 0, 0]), "{slow_counts:?}");
     }
 }
+
+#[test]
+fn distant_coordinator_that_returns_is_rated_by_its_stated_delay() {
+    let mut harness = create_leader([80, 80]);
+    count_slow_requests(&mut harness, 100, [140, 81], 150);
+    let distant_key = harness.coordinators[0];
+    harness.paused_coordinator = Some(distant_key);
+    harness.advance_clock(2000);
+    harness.paused_coordinator = None;
+    count_slow_requests(&mut harness, 500, [140, 81], 150);
+    harness.priority = frostproof_protocol::Priority::Backfill;
+    harness.batch_sizes.clear();
+    for group in ["group-1", "group-2"] {
+        harness.submit_request(group, "backfill", NO_DEADLINE);
+    }
+    assert!((harness.batch_sizes).contains(&(distant_key, TrafficClass::Backfill, 1)));
+}

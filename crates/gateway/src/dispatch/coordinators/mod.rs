@@ -14,6 +14,7 @@ use std::{
 use foldhash::HashSet;
 use frostproof_flow::{LatencyEstimator, subtract_reserve};
 use frostproof_protocol::{PublicKey, RequestId, wire::TrafficClass};
+use smallvec::SmallVec;
 
 pub(crate) use self::credit::MAX_CREDIT_BYTES;
 use self::{
@@ -28,9 +29,14 @@ pub(super) use self::{
     total_window::TotalWindow,
 };
 use super::{
-    MIN_MARGIN, TURN_SIZE, backfill_window::BulkLoad, batches::SINGLE_RUN_SIZE,
+    MIN_MARGIN, TURN_SIZE,
+    backfill_window::{BulkLoad, MIN_BACKFILL_COUNT},
+    batches::SINGLE_RUN_SIZE,
     shadow_requests::ShadowRequest,
 };
+
+/// At most this fraction of the coordinators, rounded up, is reserved for live requests.
+const RESERVED_DIVISOR: usize = 3;
 
 /// A coordinator keeps its index across links.
 pub(super) type CoordinatorIndex = usize;
@@ -65,13 +71,16 @@ pub(super) struct CoordinatorState {
     pub latency: LatencyEstimator,
     pub last_dispatch_count: u64,
     pub shadow_request: Option<ShadowRequest>,
-    /// Whether it is preferred, and no other preferred coordinator has a clearly shorter signing delay.
+    /// Whether live requests go to it first: it is preferred, no other preferred coordinator has a
+    /// clearly shorter signing delay, and it is not left to backfill.
     pub is_nearest: bool,
+    /// Whether backfill avoids it, so that no live package queues behind backfill's on its links.
+    pub is_reserved: bool,
     pub distance: Distance,
     is_connected: bool,
     health: Health,
     liveness: Liveness,
-    rating: Rating,
+    pub rating: Rating,
 }
 
 impl Coordinators {
@@ -89,6 +98,7 @@ impl Coordinators {
             last_dispatch_count: 0,
             shadow_request: None,
             is_nearest: false,
+            is_reserved: false,
             distance: Distance::default(),
             is_connected: true,
             health: Health::Heard,
@@ -118,21 +128,6 @@ impl Coordinators {
         }) {
             self.states[index].rating.demote();
         }
-    }
-
-    /// Demotes a coordinator that has answered nothing during a whole lease, if another one has.
-    /// Returns whether that is a new demotion.
-    pub(super) fn demote_ignoring(&mut self, index: CoordinatorIndex) -> bool {
-        let ignoring = &self.states[index];
-        let is_due = ignoring.has_ignored_dispatch()
-            && !ignoring.rating.is_demoted()
-            && (self.iter_responsive()).any(|(_, state)| {
-                state.is_preferred() && state.last_answer_at >= ignoring.last_ignored_at
-            });
-        if is_due {
-            self.states[index].rating.demote();
-        }
-        is_due
     }
 
     pub(super) fn disconnect(&mut self, index: CoordinatorIndex) {
@@ -268,7 +263,7 @@ impl Coordinators {
     }
 
     /// Finds the nearest coordinators, and divides the total window among them.
-    pub(super) fn update_windows(&mut self) {
+    pub(super) fn update_windows(&mut self, expects_live_requests: bool) {
         let min_delay = self.get_min_signing_delay().unwrap_or_default();
         self.max_signing_delay = Duration::ZERO;
         for state in &mut self.states {
@@ -280,7 +275,11 @@ impl Coordinators {
                 .filter(|_| is_preferred)
                 .unwrap_or_default();
             state.is_nearest = is_preferred && delay <= min_delay + MIN_MARGIN;
+            state.is_reserved = false;
             self.max_signing_delay = self.max_signing_delay.max(delay);
+        }
+        if expects_live_requests {
+            self.reserve_for_live_requests();
         }
         let nearest_count = self.count_nearest();
         let request_count = self.total_window.get_request_count() / nearest_count.max(1);
@@ -290,7 +289,37 @@ impl Coordinators {
                 false => SINGLE_RUN_SIZE,
             };
             state.window.max_live_count = get_max_count(state.is_nearest, request_count);
-            state.window.max_backfill_count = get_max_count(state.is_preferred(), usize::MAX);
+            state.window.max_backfill_count =
+                get_max_count(state.is_preferred() && !state.is_reserved, usize::MAX);
+        }
+    }
+
+    /// Gives each class its own coordinators, and so its own links to the signers. Bytes in a socket's
+    /// buffer cannot be overtaken (`journal/what-backfill-delays.md`).
+    fn reserve_for_live_requests(&mut self) {
+        let preferred = self
+            .iter_responsive()
+            .filter(|(_, state)| state.is_preferred());
+        let preferred_count = preferred.clone().count();
+        if preferred_count < 2 {
+            return;
+        }
+        // Those that were reserved hold the least backfill, so the selection is stable.
+        let mut nearest: SmallVec<[_; 8]> = (preferred.filter(|(_, state)| state.is_nearest))
+            .map(|(index, state)| {
+                (
+                    state.window.active[TrafficClass::Backfill].request_count,
+                    index,
+                )
+            })
+            .collect();
+        nearest.sort_unstable();
+        // A backfill at its minimum causes no queue, and live requests may need every coordinator.
+        let is_backfill_small = self.count_active(TrafficClass::Backfill) <= 2 * MIN_BACKFILL_COUNT;
+        for (rank, (_, index)) in nearest.into_iter().enumerate() {
+            let state = &mut self.states[index];
+            state.is_reserved = rank < preferred_count.div_ceil(RESERVED_DIVISOR);
+            state.is_nearest = state.is_reserved || is_backfill_small;
         }
     }
 
@@ -299,12 +328,23 @@ impl Coordinators {
         self.states[index].last_dispatch_count = self.dispatch_count;
     }
 
+    /// Returns `latency` less what the coordinator's stated distance adds to the nearest one's. Selection
+    /// has allowed for that, and a demotion would only keep backfill from it.
+    pub(super) fn subtract_distance(&self, index: CoordinatorIndex, latency: Duration) -> Duration {
+        let delays = self[index]
+            .distance
+            .get_signing_delay()
+            .zip(self.get_min_signing_delay());
+        latency.saturating_sub(delays.map_or(Duration::ZERO, |(own, min)| own.saturating_sub(min)))
+    }
+
     /// Returns whether `latency` and the coordinator's median both clearly exceed what is expected
     /// of another. That finds a slow coordinator where single results vary too much to be outliers,
     /// and one that understates its signing delay.
     pub(super) fn record_latency(&mut self, index: CoordinatorIndex, latency: Duration) -> bool {
         self.states[index].latency.record(latency);
         let latency = latency.min(self.states[index].latency.get_latency());
+        let latency = self.subtract_distance(index, latency);
         let others = (self.iter_responsive())
             .filter(|(other_index, state)| *other_index != index && state.is_preferred());
         let expected_latencies = others.filter_map(|(_, state)| {

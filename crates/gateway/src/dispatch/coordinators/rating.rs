@@ -3,6 +3,14 @@
 //! It compares rates and not medians, since a coordinator that delays a tenth of its results
 //! already decides the tail.
 
+use std::time::Duration;
+
+use crate::dispatch::FULL_TIMEOUT;
+
+/// Each further drop multiplies the least duration of a demotion by this, up to `MAX_DROP_PENALTY`.
+const DROP_PENALTY_FACTOR: u32 = 4;
+/// A coordinator that keeps dropping requests then delays some for one lease in this long.
+const MAX_DROP_PENALTY: Duration = FULL_TIMEOUT.saturating_mul(64);
 /// The weight of one result in the moving average.
 const SAMPLE_WEIGHT: f32 = 1.0 / 16.0;
 /// Beside punctual coordinators, it takes this many late results in quick succession to be demoted.
@@ -12,9 +20,11 @@ const DEMOTION_FACTOR: f32 = 3.0;
 pub(super) const SOLE_COORDINATOR_LATE_RATE: f32 = SAMPLE_WEIGHT;
 
 #[derive(Default)]
-pub(super) struct Rating {
+pub(in crate::dispatch) struct Rating {
     late_rate: f32,
     is_demoted: bool,
+    /// The time and the least duration of the last demotion for a dropped request.
+    last_drop: Option<(Duration, Duration)>,
 }
 
 impl Rating {
@@ -29,6 +39,25 @@ impl Rating {
     pub(super) fn demote(&mut self) {
         self.late_rate = self.late_rate.max(DEMOTION_FACTOR * SAMPLE_WEIGHT);
         self.is_demoted = true;
+    }
+
+    /// Demotes the coordinator, and returns true, unless the request was sent before its last drop was known.
+    pub fn record_drop(&mut self, now: Duration, sent_at: Duration) -> bool {
+        let penalty = match self.last_drop {
+            Some((demoted_at, _)) if sent_at <= demoted_at => return false,
+            Some((demoted_at, penalty)) if now < demoted_at + penalty + MAX_DROP_PENALTY => {
+                (penalty.max(FULL_TIMEOUT) * DROP_PENALTY_FACTOR).min(MAX_DROP_PENALTY)
+            }
+            _ => Duration::ZERO,
+        };
+        self.last_drop = Some((now, penalty));
+        self.demote();
+        true
+    }
+
+    /// Returns whether it gets no shadow requests, which pass if it drops only a few requests.
+    pub fn has_drop_penalty(&self, now: Duration) -> bool {
+        (self.last_drop).is_some_and(|(demoted_at, penalty)| now < demoted_at + penalty)
     }
 
     /// `other_rate` is the mean rate of the other coordinators in use, if there is one.
