@@ -1,10 +1,12 @@
 //! Commits one batch, through the leader.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use openraft::LogIdOptionExt;
 use openraft::errors::{ClientWriteError, RaftError};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -17,7 +19,7 @@ use crate::peer_table::PeerTable;
 use crate::proposal_queue::ProposalClass;
 use crate::rpc::{AppliedBatch, EncodedRequest, Request, Response, StageRequest};
 use crate::storage::Storage;
-use crate::types::{CommandBatch, RaftData, has_large_command};
+use crate::types::{CommandBatch, RaftData, get_next_index, has_large_command};
 
 pub(crate) struct Committer {
     router: LeaderRouter,
@@ -41,6 +43,23 @@ impl Committer {
             peers,
             failover,
             staging_window: ByteWindow::new(),
+        }
+    }
+
+    /// Returns `None` unless this replica leads.
+    pub fn get_quorum_round_trip(&self) -> Option<Duration> {
+        (self.router.is_leading()).then(|| self.failover.get_quorum_round_trip())
+    }
+
+    pub fn get_next_index(&self) -> u64 {
+        get_next_index(self.storage.log.lock_index().get_last_log_id())
+    }
+
+    /// Returns once the entry at `index` is committed, which is before it is applied, or Raft has stopped.
+    pub async fn wait_for_commit(&self, index: u64) {
+        if let Some(raft) = self.router.get_raft() {
+            let mut progress = raft.watch_commit_progress();
+            let _ = (progress.wait_until(|log_id| log_id.next_index() > index)).await;
         }
     }
 

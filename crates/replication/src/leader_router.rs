@@ -25,6 +25,10 @@ impl LeaderRouter {
         Self { raft, status }
     }
 
+    pub fn get_raft(&self) -> Option<&Raft> {
+        self.raft.get()
+    }
+
     pub fn is_leading(&self) -> bool {
         self.status.borrow().leading_term.is_some()
     }

@@ -90,7 +90,6 @@ impl Node {
                 peers.clone(),
                 failover.clone(),
             ),
-            router: router.clone(),
             queues: proposal_queues,
             large_window: ByteWindow::new(),
             request_timeout: settings.request_timeout,

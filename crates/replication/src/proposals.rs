@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -15,7 +16,6 @@ use crate::batch_pacer::{BatchPacer, Pause, StartedBatch};
 use crate::byte_window::ByteWindow;
 use crate::commit::Committer;
 use crate::error::{CallError, STOPPED_CAUSE};
-use crate::leader_router::LeaderRouter;
 use crate::proposal_queue::{MAX_QUEUED_PROPOSALS, Proposal, ProposalClass, submit_proposal};
 use crate::rpc::AppliedBatch;
 use crate::types::{COMMAND_OVERHEAD_BYTES, CommandBatch, LARGE_COMMAND_BYTES, has_large_command};
@@ -29,7 +29,6 @@ const LARGE_TIMEOUT_FACTOR: u32 = 4;
 
 pub(crate) struct ProposalBatcher {
     pub committer: Committer,
-    pub router: LeaderRouter,
     /// Indexed by `ProposalClass`. Weak, so that they close with the last handle of the replica.
     pub queues: [mpsc::WeakSender<Proposal>; 2],
     /// For this replica's large commands, of both classes.
@@ -77,37 +76,43 @@ impl ProposalBatcher {
     ) {
         let (mut batches, mut large_proposals) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut pacer = BatchPacer::new(class, Instant::now());
-        let mut timer = pin!(sleep_until(Instant::now()));
-        let mut pause: Option<Pause> = None;
+        let mut pause = pin!(Fuse::terminated());
         loop {
             let has_capacity = batches.len() < MAX_BATCHES_IN_FLIGHT
                 && large_proposals.len() < MAX_QUEUED_PROPOSALS;
             tokio::select! {
                 biased;
-                Some(()) = batches.next() => {
-                    pause.take_if(|pause| pause.ends_when_idle && batches.is_empty());
-                }
+                Some(()) = batches.next() => {}
                 Some(()) = large_proposals.next() => {}
-                () = &mut timer, if pause.is_some() => pause = None,
-                Some(first) = queue.recv(), if pause.is_none() && has_capacity => {
+                () = &mut pause, if !pause.is_terminated() => {}
+                Some(first) = queue.recv(), if pause.is_terminated() && has_capacity => {
                     let (batch, is_full) = collect_batch(first, &mut queue, |proposal| {
                         large_proposals.push(self.commit_large_proposal(proposal));
                     });
                     if let Some(deadline) = batch.last().map(|proposal| proposal.deadline) {
-                        pause = pacer.record_batch(Instant::now(), &StartedBatch {
+                        let next_pause = pacer.record_batch(Instant::now(), &StartedBatch {
                             proposal_count: batch.len(),
                             command_count: batch.iter().map(|proposal| proposal.commands.len()).sum(),
                             is_full,
-                            is_forwarded: !self.router.is_leading(),
+                            quorum_round_trip: self.committer.get_quorum_round_trip(),
                         });
-                        if let Some(pause) = &pause {
-                            timer.as_mut().reset(pause.end);
-                        }
+                        let first_index = self.committer.get_next_index();
+                        pause.set(self.wait_for_pause(next_pause, first_index).fuse());
                         batches.push(self.commit_batch(class, batch, deadline));
                     }
                 }
                 else => return,
             }
+        }
+    }
+
+    /// The batch that the pause follows has an index of at least `first_index`.
+    async fn wait_for_pause(&self, pause: Pause, first_index: u64) {
+        if let Some(end) = pause.end {
+            sleep_until(end).await;
+        }
+        if let Some(deadline) = pause.commit_deadline {
+            let _ = timeout_at(deadline, self.committer.wait_for_commit(first_index)).await;
         }
     }
 

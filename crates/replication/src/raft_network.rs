@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::task::Poll;
 
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, stream};
 use openraft::base::{BoxFuture, BoxStream};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -240,6 +241,26 @@ impl RaftPeer {
     }
 }
 
+/// Drops a request that only advances the commit index if the next one is ready after this thread's
+/// other tasks have run. A commit starts the batch that has waited for it, whose append has that index too.
+fn merge_commit_notifications(
+    requests: impl Stream<Item = AppendEntriesRequest<TypeConfig>> + Unpin,
+) -> impl Stream<Item = AppendEntriesRequest<TypeConfig>> {
+    stream::unfold(
+        (requests.fuse(), true),
+        |(mut requests, is_first)| async move {
+            let mut request = requests.next().await?;
+            if !is_first && request.entries.is_empty() {
+                tokio::task::yield_now().await;
+                if let Poll::Ready(Some(next)) = futures::poll!(requests.next()) {
+                    request = next;
+                }
+            }
+            Some((request, (requests, false)))
+        },
+    )
+}
+
 /// openraft's timeouts are as short as the heartbeat interval, and are not applied: a late
 /// response is still progress, and the link's own timeouts end every call.
 impl RaftNetworkV2<TypeConfig> for RaftPeer {
@@ -277,7 +298,7 @@ impl RaftNetworkV2<TypeConfig> for RaftPeer {
                 append => Some(peer.send_append(append).await),
             }
         };
-        let responses = input
+        let responses = merge_commit_notifications(input)
             .then(|request| peer.prepare_append(request.into()))
             .enumerate()
             .map(send_request)

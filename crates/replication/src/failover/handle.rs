@@ -69,6 +69,10 @@ impl FailoverHandle {
         (self.monitor.lock().get_peer_state(node_id)).is_some_and(|state| state.can_lead)
     }
 
+    pub fn get_quorum_round_trip(&self) -> Duration {
+        self.monitor.lock().quorum_round_trip
+    }
+
     pub fn get_peer_last_log_id(&self, node_id: usize) -> Option<LogId> {
         self.monitor.lock().get_peer_state(node_id)?.last_log_id
     }
