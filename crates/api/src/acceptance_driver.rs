@@ -148,7 +148,7 @@ impl AcceptanceDriver {
                 Box::pin(driver.confirm_unknown_groups(&mut answers, unlisted_groups, received_at))
                     .await;
             }
-            // Each rejection has passed the read barrier of a look-up.
+            // Each rejection follows the read barrier of a look-up, or the apply of its own command.
             for problem in answers
                 .iter_mut()
                 .filter_map(|answer| answer.as_mut().err())
@@ -289,15 +289,22 @@ impl AcceptanceDriver {
         });
     }
 
-    async fn run_look_up(self: Arc<Self>, mut look_up: LookUp) {
+    async fn pass_barrier(self: &Arc<Self>, look_up: &mut LookUp) -> Result<(), Problem> {
+        if !look_up.needs_barrier() {
+            return Ok(());
+        }
         let mut barrier = pin!(self.state.barrier.synchronize(Instant::now()));
-        let barrier = match timeout(LOOK_UP_INTERVAL, &mut barrier).await {
+        match timeout(LOOK_UP_INTERVAL, &mut barrier).await {
             Ok(result) => result,
             Err(_) => {
                 self.update_acceptor(|acceptor| acceptor.handle_look_up(look_up.detach()));
                 barrier.await
             }
-        };
+        }
+    }
+
+    async fn run_look_up(self: Arc<Self>, mut look_up: LookUp) {
+        let barrier = self.pass_barrier(&mut look_up).await;
         let driver = self.clone();
         let job = move || {
             let reader = barrier.map(|()| driver.state.reader.clone());

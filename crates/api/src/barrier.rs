@@ -123,7 +123,7 @@ pub(crate) fn describe_unreadiness(status: &Status) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use frostproof_replication::ProposalClass;
+    use frostproof_replication::{Committed, ProposalClass};
     use futures::{FutureExt, future::BoxFuture};
     use tokio::sync::Barrier;
 
@@ -137,7 +137,7 @@ mod tests {
             &self,
             _: ProposalClass,
             _: Vec<Bytes>,
-        ) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
+        ) -> BoxFuture<'_, Result<Committed, LogError>> {
             std::future::pending().boxed()
         }
 

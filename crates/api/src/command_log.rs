@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use frostproof_replication::{ProposalClass, Replica, Route, Status};
+use frostproof_replication::{Committed, ProposalClass, Replica, Route, Status};
 use futures::future::BoxFuture;
 
 /// The log cannot serve the call now. The outcome of a proposal is unknown.
@@ -18,7 +18,7 @@ pub trait CommandLog: Send + Sync + 'static {
         &self,
         class: ProposalClass,
         commands: Vec<Bytes>,
-    ) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>>;
+    ) -> BoxFuture<'_, Result<Committed, LogError>>;
 
     /// Returns once the local state contains every command that was committed before the call.
     fn read_barrier(&self) -> BoxFuture<'_, Result<(), LogError>>;
@@ -38,7 +38,7 @@ impl CommandLog for Replica {
         &self,
         class: ProposalClass,
         commands: Vec<Bytes>,
-    ) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
+    ) -> BoxFuture<'_, Result<Committed, LogError>> {
         Box::pin(async move {
             self.propose_in_class(class, commands)
                 .await

@@ -78,7 +78,7 @@ mod tests {
     use std::sync::atomic::{AtomicBool, Ordering};
 
     use bytes::Bytes;
-    use frostproof_replication::{ProposalClass, Status};
+    use frostproof_replication::{Committed, ProposalClass, Status};
     use futures::{
         FutureExt,
         future::{BoxFuture, pending},
@@ -98,7 +98,7 @@ mod tests {
             &self,
             _: ProposalClass,
             _: Vec<Bytes>,
-        ) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
+        ) -> BoxFuture<'_, Result<Committed, LogError>> {
             pending().boxed()
         }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use frostproof_replication::ProposalClass;
+use frostproof_replication::{Committed, ProposalClass};
 use frostproof_store::{Command, Response, TokenRecord, unpack_responses};
 use tokio::time::Instant;
 
@@ -86,8 +86,8 @@ impl Proposer {
 
     /// Returns one response for each command.
     pub async fn propose_commands(&self, commands: Vec<Bytes>) -> Result<Vec<Response>, Problem> {
-        self.propose_in_class(ProposalClass::Live, commands.len(), commands)
-            .await
+        let commit = self.propose_in_class(ProposalClass::Live, commands.len(), commands);
+        Ok(commit.await?.responses)
     }
 
     /// `command_count` is that before `pack_commands`.
@@ -96,16 +96,27 @@ impl Proposer {
         class: ProposalClass,
         command_count: usize,
         commands: Vec<Bytes>,
-    ) -> Result<Vec<Response>, Problem> {
+    ) -> Result<Committed<Response>, Problem> {
         if command_count == 0 {
-            return Ok(Vec::new());
+            return Ok(Committed {
+                responses: Vec::new(),
+                is_applied: false,
+            });
         }
         let proposal = self.log.propose(class, commands);
         let isolation = self.isolation.get_token();
         let proposal = isolation.run_until_cancelled(proposal);
         let cause = match tokio::time::timeout(LOG_TIMEOUT, proposal).await {
-            Ok(Some(Ok(responses))) => match unpack_responses(&responses)? {
-                responses if responses.len() == command_count => return Ok(responses),
+            Ok(Some(Ok(Committed {
+                responses,
+                is_applied,
+            }))) => match unpack_responses(&responses)? {
+                responses if responses.len() == command_count => {
+                    return Ok(Committed {
+                        responses,
+                        is_applied,
+                    });
+                }
                 _ => "the leader returned another number of responses".to_owned(),
             },
             Ok(Some(Err(error))) => error.to_string(),

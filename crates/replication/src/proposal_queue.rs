@@ -20,6 +20,16 @@ pub enum ProposalClass {
     Backfill,
 }
 
+/// The result of a proposal.
+#[derive(Debug)]
+pub struct Committed<Response = Bytes> {
+    /// One for each command.
+    pub responses: Vec<Response>,
+    /// Whether the local state holds the commands, and so is as current as after a read barrier that
+    /// began with the proposal. False only on a replica that lagged for the whole `request_timeout`.
+    pub is_applied: bool,
+}
+
 /// Commands that are committed together, in one entry.
 pub(crate) struct Proposal {
     pub commands: Vec<Bytes>,

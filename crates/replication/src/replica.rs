@@ -20,7 +20,9 @@ use crate::membership::PeerList;
 use crate::membership_change::{MAX_QUEUED_PREPARATIONS, PreparationCall};
 use crate::node::Node;
 use crate::peer_table::PeerTable;
-use crate::proposal_queue::{MAX_QUEUED_PROPOSALS, Proposal, ProposalClass, submit_proposal};
+use crate::proposal_queue::{
+    Committed, MAX_QUEUED_PROPOSALS, Proposal, ProposalClass, submit_proposal,
+};
 use crate::read_barrier::{BarrierSender, MAX_QUEUED_BARRIERS};
 use crate::revoked_keys::RevokedKeys;
 use crate::rpc::LINK_EVENT_CAPACITY;
@@ -210,7 +212,8 @@ impl Replica {
     /// Like [`Replica::propose`], for commands that share one log entry. `MAX_COMMAND_BYTES` limits
     /// their total size.
     pub async fn propose_all(&self, commands: Vec<Bytes>) -> Result<Vec<Bytes>, ProposeError> {
-        self.propose_in_class(ProposalClass::Live, commands).await
+        let committed = self.propose_in_class(ProposalClass::Live, commands).await?;
+        Ok(committed.responses)
     }
 
     /// Like [`Replica::propose_all`], for any class.
@@ -218,7 +221,7 @@ impl Replica {
         &self,
         class: ProposalClass,
         commands: Vec<Bytes>,
-    ) -> Result<Vec<Bytes>, ProposeError> {
+    ) -> Result<Committed, ProposeError> {
         let size_bytes: usize = commands.iter().map(Bytes::len).sum();
         if size_bytes > MAX_COMMAND_BYTES {
             let cause = format!("it has {size_bytes} bytes, over the limit of {MAX_COMMAND_BYTES}");
@@ -231,7 +234,12 @@ impl Replica {
         )
         .await
         {
-            Ok(applied) => Ok(applied.responses),
+            Ok(applied) => Ok(Committed {
+                is_applied: (self.storage.upgrade())
+                    .and_then(|storage| storage.applier.get_applied_log_id())
+                    .is_some_and(|log_id| log_id.index >= applied.index),
+                responses: applied.responses,
+            }),
             Err(CallError::Rejected(cause)) => Err(ProposeError::NotAccepted(cause)),
             Err(CallError::Failed(cause)) => Err(ProposeError::OutcomeUnknown(cause)),
         }

@@ -36,12 +36,14 @@ struct RejectedRequest {
 pub struct LookUp {
     /// Set while the next look-up of that priority waits for this one.
     priority: Option<Priority>,
+    /// Whether the local store holds each request's own command, whose commit replaces the barrier.
+    follows_commits: bool,
     waiting_requests: Vec<WaitingRequest>,
     rejected_requests: Vec<RejectedRequest>,
 }
 
 pub struct LookUpResult {
-    /// Of the look-up that has ended. `None` for an [`ArchiveLookUp`], and after [`LookUp::detach`].
+    /// Of the look-up that has ended. `None` if no other waits for it.
     pub(super) priority: Option<Priority>,
     pub(super) answers: Vec<(AnswerSlot, Answer)>,
     archived_requests: Vec<WaitingRequest>,
@@ -57,6 +59,8 @@ pub(super) struct LookUpQueue {
     /// Indexed by `Priority`.
     next: [LookUp; 2],
     is_running: [bool; 2],
+    /// These wait for no barrier, and so for no other look-up.
+    applied_requests: Vec<WaitingRequest>,
 }
 
 impl LookUpQueue {
@@ -64,6 +68,11 @@ impl LookUpQueue {
         self.next[waiting.priority as usize]
             .waiting_requests
             .push(waiting);
+    }
+
+    /// The local store must hold a command that was proposed for `waiting`.
+    pub fn push_applied_request(&mut self, waiting: WaitingRequest) {
+        self.applied_requests.push(waiting);
     }
 
     /// Answers with `problem`, unless the token turns out to be revoked.
@@ -82,6 +91,13 @@ impl LookUpQueue {
     }
 
     pub fn poll_look_up(&mut self) -> Option<LookUp> {
+        if !self.applied_requests.is_empty() {
+            return Some(LookUp {
+                follows_commits: true,
+                waiting_requests: mem::take(&mut self.applied_requests),
+                ..LookUp::default()
+            });
+        }
         let priority = [Priority::Normal, Priority::Backfill]
             .into_iter()
             .find(|priority| {
@@ -104,6 +120,10 @@ impl LookUpQueue {
 }
 
 impl LookUp {
+    pub fn needs_barrier(&self) -> bool {
+        !self.follows_commits
+    }
+
     /// Returns a result without answers, which lets the next look-up start beside this one.
     pub fn detach(&mut self) -> LookUpResult {
         LookUpResult {
@@ -113,7 +133,7 @@ impl LookUp {
         }
     }
 
-    /// `reader` must have passed a read barrier that began after this look-up was emitted.
+    /// If `needs_barrier`, `reader` must have passed a read barrier that began after this look-up was emitted.
     pub fn run(self, reader: Result<StoreReader, Problem>, manifest: &Manifest) -> LookUpResult {
         let get_reader = || reader.as_ref().map_err(Problem::clone);
         let rejections = self.rejected_requests.into_iter().map(|rejected| {

@@ -2,7 +2,7 @@
 //!
 //! The driver passes each [`Submission`] to the [`Acceptor`], and after any input drains
 //! `poll_output`. It commits each [`Proposal`] and reports the result, in any order. For a
-//! [`LookUp`] it passes a read barrier, runs it, and reports the result. Each request gets exactly one
+//! [`LookUp`] it passes a read barrier if one is needed, runs it, and reports the result. Each request gets exactly one
 //! answer, and none is acknowledged before its commit (D1). An answer other than a failure of the log
 //! follows the call's own commit or a look-up, so a revoked token gets none. Signatures and disk
 //! reads happen in `Submission::new`, proposals and look-ups, which any thread can run.
@@ -22,6 +22,7 @@ use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use frostproof_protocol::{Group, Priority, RequestId};
+use frostproof_replication::Committed;
 use frostproof_store::{ClusterView, Outcome, RequestHeader, RequestOrigin, Response, StoreReader};
 
 use self::{
@@ -176,7 +177,7 @@ impl<Call> Acceptor<Call> {
     pub fn handle_commit(
         &mut self,
         proposal: AuthorizedProposal,
-        result: Result<Vec<Response>, Problem>,
+        result: Result<Committed<Response>, Problem>,
         commit_duration: Duration,
     ) {
         let lane = proposal.permit.lane;
@@ -187,14 +188,17 @@ impl<Call> Acceptor<Call> {
             Some(pause) if result.is_ok() => self.pauses.push_back((pause, proposal.permit)),
             _ => self.release_permit(proposal.permit),
         }
-        let mut responses = result.iter().flatten();
+        let mut responses = result.iter().flat_map(|committed| &committed.responses);
         for proposed in proposal.requests {
             self.loads.release_proposed_request(&proposed.request);
             match &result {
-                Ok(_) if proposed.is_stored => self.handle_response(proposed, Response::Unchanged),
-                Ok(_) => self.handle_response(
+                Ok(_) if proposed.is_stored => {
+                    self.handle_response(proposed, Response::Unchanged, false)
+                }
+                Ok(committed) => self.handle_response(
                     proposed,
                     *responses.next().expect("each command has a response"),
+                    committed.is_applied,
                 ),
                 Err(problem) => self.fail_request(proposed.request.header.id, problem),
             }
@@ -322,7 +326,8 @@ impl<Call> Acceptor<Call> {
         }
     }
 
-    fn handle_response(&mut self, proposed: ProposedRequest, response: Response) {
+    /// `is_applied` says that the local store holds the request's own command.
+    fn handle_response(&mut self, proposed: ProposedRequest, response: Response, is_applied: bool) {
         let ProposedRequest {
             request,
             origin,
@@ -351,7 +356,10 @@ impl<Call> Acceptor<Call> {
         };
         first.rejection = rejection.map(Box::new);
         first.proposed = Some(Box::new((header, origin)));
-        self.look_ups.push_request(first);
+        match is_applied {
+            true => self.look_ups.push_applied_request(first),
+            false => self.look_ups.push_request(first),
+        }
     }
 
     fn fail_request(&mut self, id: RequestId, problem: &Problem) {

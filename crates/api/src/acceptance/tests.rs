@@ -139,8 +139,14 @@ impl Harness {
                         .map(|proposed| proposed.group.get_id().to_string()),
                 );
                 let responses = self.apply_commands(proposal.create_commands().collect());
-                self.acceptor
-                    .handle_commit(proposal, Ok(responses), COMMIT_DURATION);
+                self.acceptor.handle_commit(
+                    proposal,
+                    Ok(Committed {
+                        responses,
+                        is_applied: true,
+                    }),
+                    COMMIT_DURATION,
+                );
             } else if let Some(look_up) = self.look_ups.pop_front() {
                 self.look_up_count += 1;
                 let result = look_up.run(Ok(self.store.get_reader()), &self.manifest);
@@ -318,6 +324,26 @@ fn later_commit_of_two_gateways_in_one_millisecond_is_replayed() {
         Vec::from_iter(harness.answers.into_iter().map(is_replayed)),
         [true, false]
     );
+}
+
+#[test]
+fn applied_command_replaces_the_barrier_of_its_own_call_only() {
+    for (is_applied, expected) in [(true, vec![false, true]), (false, vec![true])] {
+        let mut harness = Harness::new(AdmissionLimits::default());
+        (0..2).for_each(|_| harness.submit_request(CallSize::Small, 0, "key", 100));
+        let proposal = harness.proposals.pop_front().unwrap();
+        harness.apply_commands(proposal.create_commands().collect());
+        let committed = Committed {
+            responses: harness.apply_commands(proposal.create_commands().collect()),
+            is_applied,
+        };
+        (harness.acceptor).handle_commit(proposal, Ok(committed), COMMIT_DURATION);
+        harness.collect_outputs();
+        let barriers = Vec::from_iter(harness.look_ups.iter().map(LookUp::needs_barrier));
+        assert_eq!(barriers, expected);
+        harness.run_until_idle();
+        assert_eq!(harness.summarize_answers(), [Ok(false), Ok(true)]);
+    }
 }
 
 #[test]

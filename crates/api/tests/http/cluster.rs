@@ -16,7 +16,7 @@ use frostproof_evidence::fixture::{Fixture, derive_node_key};
 use frostproof_protocol::{
     Format, GatewayEntry, Manifest, RequesterEntry, Signature, get_public_key,
 };
-use frostproof_replication::{AppliedPosition, GateState, ProposalClass, Status};
+use frostproof_replication::{AppliedPosition, Committed, GateState, ProposalClass, Status};
 use frostproof_store::{
     Command, MemoryBackend, Outcome, RequestResult, Response, Store, StoreReader, pack_responses,
     unpack_command,
@@ -137,7 +137,7 @@ impl CommandLog for ModelReplica {
         &self,
         _: ProposalClass,
         commands: Vec<Bytes>,
-    ) -> BoxFuture<'_, Result<Vec<Bytes>, LogError>> {
+    ) -> BoxFuture<'_, Result<Committed, LogError>> {
         Box::pin(async move {
             self.reach_leader().await?;
             let barrier = self.proposal_barrier.lock().unwrap().take();
@@ -148,10 +148,12 @@ impl CommandLog for ModelReplica {
             if let Some(command) = self.overtaking_command.lock().unwrap().take() {
                 self.log.lock().unwrap().commit_command(command);
             }
-            Ok(commands
-                .into_iter()
-                .map(|command| self.commit_packed_command(command))
-                .collect())
+            let responses =
+                (commands.into_iter()).map(|command| self.commit_packed_command(command));
+            Ok(Committed {
+                responses: responses.collect(),
+                is_applied: self.gateway_index == 0,
+            })
         })
     }
 

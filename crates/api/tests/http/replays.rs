@@ -85,6 +85,15 @@ async fn second_of_two_calls_with_equal_content_and_time_is_replayed() {
 }
 
 #[tokio::test]
+async fn call_that_loses_a_race_at_a_lagging_gateway_is_replayed() {
+    let (_cluster, _leader, follower) = Cluster::start(Default::default()).await;
+    follower.replica.is_racing.store(true, Ordering::Relaxed);
+    let body = create_dsse_body("release");
+    let reply = follower.client.submit_request("group-0", "key", &body, 0);
+    assert_eq!(reply.await.expect_status(202)["replayed"], json!(true));
+}
+
+#[tokio::test]
 async fn gateway_with_older_manifest_gives_no_final_answer_for_a_stored_key() {
     let (mut cluster, leader, _) = Cluster::start(Default::default()).await;
     let follower = restart_follower(&mut cluster, |document| drop(document.groups.remove(0))).await;

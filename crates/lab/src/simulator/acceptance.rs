@@ -9,6 +9,7 @@ use frostproof_api::{
         WindowPermit,
     },
 };
+use frostproof_replication::Committed;
 use frostproof_store::{Response, StoreReader};
 use rand::RngExt;
 
@@ -82,9 +83,14 @@ impl Simulation {
                 );
             }
             AcceptanceEvent::Respond(proposal, proposed_at, result) => {
-                if self.rng.random_bool(0.8) {
+                let is_applied = self.rng.random_bool(0.8);
+                if is_applied {
                     self.apply_log(index);
                 }
+                let result = result.map(|responses| Committed {
+                    responses,
+                    is_applied,
+                });
                 let now = self.now;
                 (self.get_api(index).acceptor).handle_commit(proposal, result, now - proposed_at);
             }
@@ -92,7 +98,10 @@ impl Simulation {
                 self.get_api(index).acceptor.release_permit(permit)
             }
             AcceptanceEvent::LookUp(look_up) => {
-                let reader = self.read_replica(index).ok_or_else(create_log_problem);
+                let reader = match look_up.needs_barrier() {
+                    true => self.read_replica(index).ok_or_else(create_log_problem),
+                    false => Ok(self.get_api(index).reader.clone()),
+                };
                 let result = look_up.run(reader, &self.get_loaded_manifest(index));
                 self.get_api(index).acceptor.handle_look_up(result);
             }
