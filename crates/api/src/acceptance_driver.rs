@@ -113,9 +113,11 @@ impl AcceptanceDriver {
                 (manifest.get_group(group).is_none()).then(|| (index, group.clone()))
             }));
         let request_count = requests.len();
+        let job = (call.caller.job.as_ref())
+            .and_then(|job| job.create_record(&call.caller.token, get_unix_ms()));
         let mut submission = Submission::new(
             requests,
-            &call.caller.token,
+            (&call.caller.token, job),
             &manifest,
             reader,
             &self.authorizer,

@@ -11,8 +11,10 @@ use std::{
 
 use frostproof_node::get_unix_ms;
 use frostproof_oidc::{IdToken, KeyCache, TokenError, VerifiedToken, split_bearer, start_fetch};
-use frostproof_protocol::{Claims, Hash, Name, PublicKey, format_audience, iter_immutable_claims};
-use frostproof_store::{StoreReader, TokenRecord};
+use frostproof_protocol::{
+    Claims, Hash, Name, PublicKey, format_audience, iter_immutable_claims, wire::JobToken,
+};
+use frostproof_store::{JobRecord, StoreReader, TokenRecord};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout},
@@ -53,9 +55,29 @@ const STORED_CLAIM_NAMES: [&str; 17] = [
 pub(crate) struct Job {
     pub id_token: IdToken,
     pub verified: VerifiedToken,
+    /// The key that the token is bound to, and that the caller holds.
+    key: Option<PublicKey>,
 }
 
 impl Job {
+    /// Returns `None` if the token is not bound, and so is a secret.
+    pub fn create_record(&self, publisher: &TokenRecord, unix_ms: u64) -> Option<Arc<JobRecord>> {
+        let (job_key, rule) = (self.key?, publisher.scope.get_rule()?);
+        let end_unix_ms = self
+            .verified
+            .compute_end_unix_ms(rule.authorization_seconds);
+        let token = JobToken {
+            job_key,
+            publisher_key: rule.compute_requester_key(),
+            token: self.id_token.get_text().to_owned(),
+        };
+        Some(Arc::new(JobRecord {
+            token,
+            end_unix_ms,
+            lifetime_ms: end_unix_ms.saturating_sub(unix_ms),
+        }))
+    }
+
     pub fn select_stored_claims(&self, publisher: &TokenRecord) -> Claims {
         let rule = publisher.scope.get_rule();
         let is_stored = |name: &String| {
@@ -112,7 +134,7 @@ impl IdTokenVerifier {
         if let Some(job) = self.find_cached_job(bearer_hash) {
             return Ok((self.find_publisher(&job.verified.claims)?, job));
         }
-        let (id_token, _) = self.parse_bearer(bearer)?;
+        let (id_token, key) = self.parse_bearer(bearer)?;
         let issuer = id_token.get_issuer();
         let issuer_key = (self
             .lock_keys()
@@ -123,7 +145,11 @@ impl IdTokenVerifier {
         let verified = id_token.verify(issuer_key, unix_ms)?;
         verified.check_expiry(unix_ms, 0)?;
         let publisher = self.find_publisher(&verified.claims)?;
-        let job = Arc::new(Job { id_token, verified });
+        let job = Arc::new(Job {
+            id_token,
+            verified,
+            key,
+        });
         let mut jobs = self.lock_jobs();
         if jobs.len() >= MAX_CACHED_COUNT {
             jobs.clear();
@@ -252,9 +278,7 @@ impl IdTokenVerifier {
                     verifier.fetch_finished.notify_waiters();
                 }
             };
-            if let Err(cause) = start_fetch(issuer.clone(), finish.clone()) {
-                finish(issuer, Err(cause));
-            }
+            start_fetch(issuer, finish);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Signing many statements through the batch call.
 
 use std::{
+    borrow::Cow,
     collections::{BTreeSet, VecDeque},
     pin::pin,
     time::Duration,
@@ -58,7 +59,7 @@ struct Item<'a> {
 
 #[derive(Serialize)]
 struct BatchBody<'a> {
-    requests: Vec<&'a SignRequest>,
+    requests: Vec<Cow<'a, SignRequest>>,
 }
 
 #[derive(Deserialize)]
@@ -292,7 +293,10 @@ impl Client {
         items: &[Item<'_>],
         deadline: Instant,
     ) -> Result<(Vec<Value>, usize, Duration), Error> {
-        let requests = items.iter().map(|item| item.request).collect();
+        let requests = items
+            .iter()
+            .map(|item| self.authorize_request(item.request))
+            .collect();
         let is_backfill = (items.iter()).all(|item| item.request.priority == Priority::Backfill);
         let wait_seconds = match is_backfill {
             true => BACKFILL_POLL_SECONDS,

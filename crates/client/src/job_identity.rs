@@ -1,19 +1,23 @@
 //! A CI job's own credential: its ID token, which is renewed, and the ephemeral key that it is bound to.
 
 use std::{
+    borrow::Cow,
     env,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
-use frostproof_protocol::{Name, SigningKey, format_audience, format_bound_bearer, get_public_key};
+use frostproof_protocol::{
+    Canonical, JobAuthorization, Name, RequesterSignature, SigningKey, format_audience,
+    format_bound_bearer, get_public_key, sign_message,
+};
 use reqwest::{Url, header::HeaderValue, redirect};
 use serde::Deserialize;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
-    Error,
+    Client, Error, SignRequest,
     http::{create_header_value, describe_error, is_retryable_status},
 };
 
@@ -27,6 +31,7 @@ const TOKEN_VARIABLE: &str = "ACTIONS_ID_TOKEN_REQUEST_TOKEN";
 pub struct JobIdentity(Arc<Job>);
 
 struct Job {
+    deployment_id: Name,
     key: SigningKey,
     /// With the audience.
     request_url: Url,
@@ -91,6 +96,7 @@ impl JobIdentity {
             .query_pairs_mut()
             .append_pair("audience", &audience);
         Ok(Self(Arc::new(Job {
+            deployment_id: deployment_id.clone(),
             key,
             request_url,
             request_credential: create_bearer_header(TOKEN_VARIABLE, request_token)?,
@@ -144,6 +150,29 @@ impl JobIdentity {
                 id: None,
                 cause: describe_failure(&cause),
             })
+        })
+    }
+}
+
+impl Client {
+    /// Adds the job's authorization, unless the caller has signed one.
+    pub(crate) fn authorize_request<'a>(&self, request: &'a SignRequest) -> Cow<'a, SignRequest> {
+        let (Some(JobIdentity(job)), None) = (&self.gateways.job_identity, request.authorization)
+        else {
+            return Cow::Borrowed(request);
+        };
+        let body = JobAuthorization {
+            deployment_id: job.deployment_id.clone(),
+            group_id: request.group.clone(),
+            statement_hash: request.statement.compute_hash(),
+        };
+        let authorization = Some(RequesterSignature {
+            requester_key: get_public_key(&job.key),
+            signature: sign_message(&job.key, &body.to_canonical_bytes()),
+        });
+        Cow::Owned(SignRequest {
+            authorization,
+            ..request.clone()
         })
     }
 }

@@ -46,7 +46,7 @@ impl Client {
         request: &SignRequest,
         timeout: Duration,
     ) -> Result<RequestId, Error> {
-        let call = create_submission(request)?;
+        let call = create_submission(&self.authorize_request(request))?;
         let response = self
             .gateways
             .execute(&call, compute_deadline(timeout))
@@ -62,7 +62,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<SignedRequest, Error> {
         let deadline = compute_deadline(timeout);
-        let call = create_submission(request)?;
+        let call = create_submission(&self.authorize_request(request))?;
         let group_key = self.fetch_group_key(&request.group, deadline).await?;
         let response = self
             .gateways

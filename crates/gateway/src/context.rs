@@ -13,7 +13,10 @@ use frostproof_protocol::{
 };
 use frostproof_store::{Command, Outcome, RefusalCode, RequestResult, StoreReader};
 
-use crate::{Document, FollowerToLeader, LeaderToFollower, Metrics, omissions::Omissions};
+use crate::{
+    Document, FollowerToLeader, LeaderToFollower, Metrics, job_tokens::JobTokens,
+    omissions::Omissions,
+};
 
 /// Timers use `monotonic`. Only stored timestamps and reports use `unix_ms`.
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +58,7 @@ pub(crate) struct Context {
     /// For each connected signer that has sent nothing since the leader pinged it, the time of that ping.
     pub(crate) ping_times: HashMap<PublicKey, Duration>,
     pub(crate) omissions: Omissions,
+    pub(crate) job_tokens: JobTokens,
     pub(crate) excluded_masks: HashMap<Hash, u64>,
     /// Includes bans that are proven but not committed yet.
     pub(crate) banned_coordinators: HashSet<PublicKey>,

@@ -84,6 +84,7 @@ impl Gateway {
             connected_signers: BTreeSet::new(),
             ping_times: HashMap::new(),
             omissions: Default::default(),
+            job_tokens: Default::default(),
             excluded_masks: HashMap::new(),
             banned_coordinators: HashSet::new(),
         };
@@ -142,7 +143,14 @@ impl Gateway {
         match event {
             StoreEvent::Accepted {
                 sequence, request, ..
-            } => self.dispatcher.add_request(context, sequence, request),
+            } => {
+                if self.term.is_some() {
+                    context.send_job_token(&request.header);
+                }
+                self.dispatcher.add_request(context, sequence, request)
+            }
+            StoreEvent::JobSaved(job) => context.job_tokens.save_job(job.record),
+            StoreEvent::JobExpired(key) => context.job_tokens.remove_job(&key),
             StoreEvent::Finished { request_id, .. } => {
                 self.dispatcher.handle_finished(context, request_id)
             }
@@ -404,6 +412,10 @@ impl Gateway {
                 };
                 (self.dispatcher).handle_decline_answer(context, &sender, &query, &answer)
             }
+            SignerToGateway::FetchJobToken {
+                descriptor_hash,
+                job_key,
+            } => context.answer_token_fetch(sender, &descriptor_hash, &job_key),
             SignerToGateway::SlowDenial(id) => {
                 self.dispatcher.handle_slow_denial(context, &sender, id);
             }

@@ -16,6 +16,7 @@ mod forwarding;
 mod gateway;
 mod handover;
 mod hooks;
+mod job_tokens;
 mod metrics;
 mod omissions;
 mod reports;

@@ -15,6 +15,7 @@ mod crash_points;
 pub mod delay;
 pub mod directory;
 pub mod faults;
+pub mod forging_gateway;
 pub mod harness;
 pub mod history;
 pub mod hooks;

@@ -18,6 +18,7 @@ use crate::{
     crash_points::CrashPoints,
     delay::DelayingConnector,
     directory::{RECORDS_DIRECTORY_NAME, read_time_zero},
+    forging_gateway::ForgingGateway,
     harness::StartOptions,
     hooks::{Chain, HookContext},
     network::{FaultyConnector, RedirectingConnector, parse_redirect},
@@ -90,6 +91,9 @@ pub struct NodeArguments {
     /// A directory whose files name protocol steps at which to crash
     #[arg(long)]
     crash_points: Option<PathBuf>,
+    /// For a gateway: a JSON object with the forgery that it dispatches in each group
+    #[arg(long, conflicts_with_all = ["crash_points", "link_rules", "round_trip_ms"])]
+    forgeries: Option<String>,
     /// The directory that holds the rules for link faults
     #[arg(long, requires = "name", conflicts_with = "crash_points")]
     link_rules: Option<PathBuf>,
@@ -126,6 +130,16 @@ impl NodeArguments {
                     frostproof_gateway::Config::load(&self.config)?,
                     crash_points,
                 )?;
+            }
+            ("gateway", None, false) if let Some(forgeries) = &self.forgeries => {
+                let config = frostproof_gateway::Config::load(&self.config)?;
+                let hooks = ForgingGateway {
+                    node_key: load_signing_key(&config.key_file)?,
+                    manifest: read_manifest(&config.manifest)?,
+                    forgeries: parse_json(forgeries.as_bytes())?,
+                    real_token: None,
+                };
+                frostproof_gateway::run(config, hooks)?;
             }
             (role, None, false) => {
                 let prefix = ["frostproof", role, "--config"].map(Path::new);

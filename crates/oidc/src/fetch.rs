@@ -15,20 +15,22 @@ use crate::{KeySet, rule::parse_issuer};
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_DOCUMENT_BYTES: u64 = 256 << 10;
 
-/// Fetches on a thread of its own, and calls `finish` there. A result of `Err` means that it never will.
+/// Fetches on a thread of its own, and calls `finish` there. If no thread can start, it calls `finish` at once.
 pub fn start_fetch(
     issuer: String,
-    finish: impl FnOnce(String, Result<KeySet, String>) + Send + 'static,
-) -> Result<(), String> {
+    finish: impl FnOnce(String, Result<KeySet, String>) + Clone + Send + 'static,
+) {
+    let (own_issuer, own_finish) = (issuer.clone(), finish.clone());
     let fetch = move || {
         let result = fetch_keys(&issuer);
         finish(issuer, result);
     };
-    (thread::Builder::new()
+    if let Err(error) = thread::Builder::new()
         .name("issuer-keys".to_owned())
-        .spawn(fetch))
-    .map(drop)
-    .map_err(|error| format!("cannot start a thread: {error}"))
+        .spawn(fetch)
+    {
+        own_finish(own_issuer, Err(format!("cannot start a thread: {error}")));
+    }
 }
 
 pub(crate) fn fetch_keys(issuer: &str) -> Result<KeySet, String> {

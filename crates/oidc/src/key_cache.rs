@@ -99,6 +99,22 @@ impl KeyCache {
         }
     }
 
+    /// Returns the error of the last fetch, if that has failed.
+    pub fn find_failure(&self, issuer: &str) -> Option<TokenError> {
+        let cause = self
+            .issuers
+            .get(issuer)?
+            .last_fetch
+            .as_ref()?
+            .1
+            .clone()
+            .err()?;
+        Some(TokenError::IssuerUnavailable {
+            issuer: issuer.to_owned(),
+            cause,
+        })
+    }
+
     /// Returns an issuer to fetch. Answer with [`Self::finish_fetch`], exactly once.
     pub fn poll_fetch(&mut self, now: Duration) -> Option<String> {
         let can_refresh = self.running_count < MAX_REFRESH_COUNT;

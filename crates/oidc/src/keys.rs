@@ -24,6 +24,22 @@ pub struct IssuerKey {
     pub(crate) algorithm: Algorithm,
 }
 
+impl IssuerKey {
+    pub(crate) fn from_jwk(jwk: Jwk) -> Option<Self> {
+        let decoding_key = DecodingKey::from_jwk(&jwk).ok()?;
+        let algorithm = match (decoding_key.family(), &jwk.common.public_key_use) {
+            (AlgorithmFamily::Rsa, None | Some(PublicKeyUse::Signature)) => Algorithm::RS256,
+            (AlgorithmFamily::Ec, None | Some(PublicKeyUse::Signature)) => Algorithm::ES256,
+            _ => return None,
+        };
+        Some(Self {
+            jwk,
+            decoding_key,
+            algorithm,
+        })
+    }
+}
+
 /// By key id.
 #[derive(Clone, Debug, Default)]
 pub struct KeySet(pub(crate) BTreeMap<String, Arc<IssuerKey>>);
@@ -38,24 +54,17 @@ impl KeySet {
         let document: Document = serde_json::from_slice(json)
             .map_err(|error| format!("the key set is malformed: {error}"))?;
         let keys = document.keys.into_iter().filter_map(|value| {
-            let jwk: Jwk = serde_json::from_value(value).ok()?;
-            let decoding_key = DecodingKey::from_jwk(&jwk).ok()?;
-            let algorithm = match (decoding_key.family(), &jwk.common.public_key_use) {
-                (AlgorithmFamily::Rsa, None | Some(PublicKeyUse::Signature)) => Algorithm::RS256,
-                (AlgorithmFamily::Ec, None | Some(PublicKeyUse::Signature)) => Algorithm::ES256,
-                _ => return None,
-            };
-            let key_id = jwk.common.key_id.clone()?;
-            Some((
-                key_id,
-                Arc::new(IssuerKey {
-                    jwk,
-                    decoding_key,
-                    algorithm,
-                }),
-            ))
+            let key = IssuerKey::from_jwk(serde_json::from_value(value).ok()?)?;
+            Some((key.jwk.common.key_id.clone()?, Arc::new(key)))
         });
         Ok(Self(keys.take(MAX_KEY_COUNT).collect()))
+    }
+
+    /// Compares the key itself, since an issuer may renew the certificates beside it.
+    pub fn contains(&self, jwk: &Jwk) -> bool {
+        self.0
+            .values()
+            .any(|key| key.jwk.algorithm == jwk.algorithm)
     }
 
     pub fn get_key(&self, key_id: &str) -> Option<&Arc<IssuerKey>> {

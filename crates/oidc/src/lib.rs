@@ -9,6 +9,7 @@ mod fetch;
 pub mod fixture;
 mod key_cache;
 mod keys;
+mod proof;
 mod rule;
 #[cfg(test)]
 mod tests;
@@ -18,5 +19,6 @@ pub use bearer::split_bearer;
 pub use fetch::start_fetch;
 pub use key_cache::KeyCache;
 pub use keys::{IssuerKey, KeySet};
+pub use proof::JobProof;
 pub use rule::validate_rule;
 pub use token::{IdToken, TokenError, VerifiedToken};

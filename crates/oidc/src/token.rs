@@ -122,8 +122,7 @@ impl IdToken {
         &self.claims
     }
 
-    /// `key` must be the issuer's. The caller also calls [`VerifiedToken::check_expiry`] at each use.
-    pub fn verify(&self, key: Arc<IssuerKey>, unix_ms: u64) -> Result<VerifiedToken, TokenError> {
+    pub(crate) fn check_signature(&self, key: &IssuerKey) -> Result<(), TokenError> {
         // It is already installed from the second call on.
         let _ = RING_PROVIDER.install_default();
         // The library would read the system's clock.
@@ -144,6 +143,12 @@ impl IdToken {
                 _ => error.to_string(),
             }));
         }
+        Ok(())
+    }
+
+    /// `key` must be the issuer's. The caller also calls [`VerifiedToken::check_expiry`] at each use.
+    pub fn verify(&self, key: Arc<IssuerKey>, unix_ms: u64) -> Result<VerifiedToken, TokenError> {
+        self.check_signature(&key)?;
         let early_seconds = self.start_unix_seconds.saturating_sub(unix_ms / 1000);
         if early_seconds > MAX_CLOCK_SKEW_SECONDS {
             return Err(TokenError::Invalid(format!(
@@ -165,6 +170,11 @@ impl IdToken {
 }
 
 impl VerifiedToken {
+    /// Returns the time from which [`Self::check_expiry`] fails.
+    pub fn compute_end_unix_ms(&self, grace_seconds: u32) -> u64 {
+        1000 * (self.expiry_unix_seconds + u64::from(grace_seconds))
+    }
+
     /// Fails from `grace_seconds` after the token's expiry on.
     pub fn check_expiry(&self, unix_ms: u64, grace_seconds: u32) -> Result<(), TokenError> {
         match (unix_ms / 1000).checked_sub(self.expiry_unix_seconds) {

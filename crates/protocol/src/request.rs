@@ -35,6 +35,8 @@ pub enum RefusalCode {
     AuthorizationRevoked,
     /// It was pending in the source of a restore. Needs command version 4.
     Restored,
+    /// The ID token of the job that authorized it expired too long ago. Needs command version 4.
+    AuthorizationExpired,
 }
 
 impl RefusalCode {
@@ -47,6 +49,7 @@ impl RefusalCode {
             Self::GroupRetired => "group_retired",
             Self::AuthorizationRevoked => "authorization_revoked",
             Self::Restored => "restored",
+            Self::AuthorizationExpired => "authorization_expired",
         }
     }
 }

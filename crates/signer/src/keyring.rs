@@ -8,8 +8,8 @@ use std::{
 
 use frostproof_frost::{KeyShare, MessageSigner, SignatureVerifier};
 use frostproof_protocol::{
-    Canonical, Group, Hash, Identifier, Manifest, MemberIndex, Name, PublicKey, Signature, Signed,
-    SigningKey, get_public_key,
+    Canonical, Group, Hash, Identifier, Manifest, MemberIndex, Name, PublicKey, PublisherRule,
+    Signature, Signed, SigningKey, get_public_key,
 };
 use frostproof_provision::{
     SecretShare,
@@ -56,6 +56,8 @@ pub struct Keyring {
     /// By descriptor hash.
     pub(crate) memberships: BTreeMap<Hash, Membership>,
     pub(crate) requesters: HashMap<PublicKey, Principal>,
+    /// The rules of those of `requesters` that are trusted publishers.
+    pub(crate) publishers: BTreeMap<PublicKey, PublisherRule>,
     /// Those that are not retired.
     pub(crate) coordinators: HashMap<PublicKey, Principal>,
     /// Those whose terms wait for the operator's approval.
@@ -81,6 +83,7 @@ impl Keyring {
 
         let mut memberships = BTreeMap::new();
         let mut requesters = HashMap::new();
+        let mut publishers = BTreeMap::new();
         let mut unapproved_groups = Vec::new();
         for review in approvals.review_terms(&manifest, &public_key) {
             let group = &review.group;
@@ -111,6 +114,7 @@ impl Keyring {
             for Requester { name, key } in &review.honoured.requesters {
                 if let Entry::Vacant(entry) = requesters.entry(*key) {
                     entry.insert(Principal::new(name, key)?);
+                    publishers.extend(review.known_rules.get(key).map(|rule| (*key, rule.clone())));
                 }
             }
             let membership = Membership {
@@ -132,6 +136,7 @@ impl Keyring {
             operator_key,
             memberships,
             requesters,
+            publishers,
             coordinators,
             unapproved_groups,
         })
@@ -147,6 +152,21 @@ impl Keyring {
         for group in &self.unapproved_groups {
             tracing::warn!(group = %group.get_id(), "declining the requesters or formats that are not approved; run `frostproof manifest approve`");
         }
+    }
+
+    /// Returns whether the group has a trusted publisher, and no requester with `key`.
+    pub(crate) fn may_be_job_key(&self, descriptor_hash: &Hash, key: &PublicKey) -> bool {
+        self.memberships
+            .get(descriptor_hash)
+            .is_some_and(|membership| {
+                let mut keys = membership
+                    .terms
+                    .requesters
+                    .iter()
+                    .map(|requester| &requester.key);
+                keys.clone().all(|other| other != key)
+                    && keys.any(|other| self.publishers.contains_key(other))
+            })
     }
 
     /// Signs `body` with the operator key.

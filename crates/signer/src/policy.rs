@@ -10,7 +10,7 @@ use anyhow::ensure;
 use frostproof_formats::{get_last_component, is_file_name};
 use frostproof_node::deserialize_path;
 use frostproof_protocol::{
-    Format, Hash, Manifest, Name, PolicyReason, PublicKey, RequestId, Statement,
+    Claims, Format, Hash, Manifest, Name, PolicyReason, PublicKey, RequestId, Statement,
 };
 use frostproof_provision::approvals::Approvals;
 use serde::{Deserialize, Serialize};
@@ -76,6 +76,9 @@ pub struct PolicyQuery {
     pub group: Name,
     pub requester: Name,
     pub requester_key: PublicKey,
+    /// The verified claims of the job, if `requester` is a trusted publisher. `requester_key` is then the job's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub claims: Option<Claims>,
     /// Chosen by the coordinator, and not covered by the authorization.
     pub request_id: RequestId,
     pub statement_hash: Hash,

@@ -9,8 +9,8 @@ use itertools::Itertools;
 
 use crate::{
     BanRecord, CaseAnswers, CaseKey, CaseRecord, Command, ExclusionRecord, GroupBinding, MemberKey,
-    Outcome, RefusalCode, Request, RequestOrigin, RequestResult, Response, StoreEvent, StoreReader,
-    Totals,
+    Outcome, RefusalCode, Request, RequestHeader, RequestOrigin, RequestResult, Response,
+    StoreEvent, StoreReader, Totals,
     checkpoint::check_command_version,
     keys::{Key, Table},
     running_time::RunningTime,
@@ -133,6 +133,10 @@ impl Applier<'_> {
                 return self.apply_in_edition(digest, *command);
             }
             Command::RefusePending { unix_ms } => self.refuse_pending_requests(unix_ms)?,
+            Command::WithJob { job, command } => {
+                self.save_job(job)?;
+                return self.apply(*command);
+            }
             Command::MoveToSegments => self.move_indexed_requests()?,
             Command::SetRetention(policy) => return self.set_retention(policy),
             Command::PruneExpired {
@@ -257,25 +261,39 @@ impl Applier<'_> {
         if self.command_version < 4 {
             return Ok(false);
         }
+        let detail = "the request was pending in the data that remained after a loss, and may have been cancelled or signed later";
+        self.refuse_selected_requests(unix_ms, RefusalCode::Restored, detail, |_| true)
+    }
+
+    pub(crate) fn refuse_selected_requests(
+        &mut self,
+        unix_ms: u64,
+        code: RefusalCode,
+        detail: &str,
+        is_selected: impl Fn(&RequestHeader) -> bool,
+    ) -> io::Result<bool> {
         // The working set holds the state before this batch.
         let working_set = self.reader.lock();
-        let earlier_requests = (working_set.pending_order.iter())
-            .map(|(sequence, id)| (*sequence, working_set.pending[id].request.clone()));
+        let earlier_requests =
+            (working_set.pending.values()).map(|pending| (pending.sequence, &pending.request));
         let new_requests = self.events.iter().filter_map(|event| match event {
             StoreEvent::Accepted {
                 sequence, request, ..
-            } => Some((*sequence, request.clone())),
+            } => Some((*sequence, request)),
             _ => None,
         });
-        let requests = earlier_requests.chain(new_requests).collect_vec();
+        let requests = (earlier_requests.chain(new_requests))
+            .filter(|(_, request)| is_selected(&request.header))
+            .map(|(sequence, request)| (sequence, request.clone()))
+            .sorted_by_key(|(sequence, _)| *sequence);
         drop(working_set);
         let mut is_changed = false;
         for (sequence, request) in requests {
             let outcome = Outcome {
                 finished_at_unix_ms: unix_ms.max(request.header.accepted_at_unix_ms),
                 result: RequestResult::Refused {
-                    code: RefusalCode::Restored,
-                    detail: "the request was pending in the data that remained after a loss, and may have been cancelled or signed later".to_owned(),
+                    code,
+                    detail: detail.to_owned(),
                 },
             };
             is_changed |= self.finish_request(request.header.id, Some(sequence), outcome, true)?;

@@ -9,9 +9,9 @@ use frostproof_protocol::{
 };
 
 use crate::{
-    CaseAnswers, CaseKey, CaseRecord, LocalRunningTime, MemberKey, Outcome, PublicSharesRecord,
-    PublicationId, RecordChange, Request, RequestOrigin, RetentionPolicy, TokenRecord,
-    keys::encode_value,
+    CaseAnswers, CaseKey, CaseRecord, JobRecord, LocalRunningTime, MemberKey, Outcome,
+    PublicSharesRecord, PublicationId, RecordChange, Request, RequestOrigin, RetentionPolicy,
+    TokenRecord, keys::encode_value,
 };
 
 /// The newest command version. Version 1 ends with [`Command::Prune`], and version 2 with
@@ -164,6 +164,11 @@ pub enum Command {
     /// Moves a bounded number of the oldest requests of earlier versions into segments, if they are
     /// finished. It changes no answer, so it may be repeated.
     MoveToSegments,
+    /// Stores the job whose key authorizes the request of `command`, and applies that.
+    WithJob {
+        job: Arc<JobRecord>,
+        command: Box<Command>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

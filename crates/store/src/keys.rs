@@ -101,6 +101,8 @@ pub(crate) enum Table {
     SegmentsBySequence = 44,
     /// Segment number to the sequences whose three values it deletes. Only in a write buffer.
     ReleasedSequences = 45,
+    /// A CI job's key to `StoredJob`.
+    Job = 60,
 }
 
 /// Whether `key` is written at most once before it is deleted, and never afterwards.

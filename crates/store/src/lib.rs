@@ -15,6 +15,7 @@ mod completeness;
 mod editions;
 mod enrollments;
 mod group_binding;
+mod job_table;
 mod keys;
 mod listing;
 mod load_table;
@@ -54,6 +55,7 @@ pub use editions::{
 };
 pub use enrollments::GroupEnrollment;
 pub use group_binding::GroupBinding;
+pub use job_table::{JobRecord, StoredJob};
 pub use listing::Page;
 pub use load_table::{LoadTable, PendingLoad, PriorityLoads};
 pub use outcome_watch::OutcomeWatch;

@@ -115,6 +115,7 @@ impl Applier<'_> {
             return Ok(false);
         }
         self.set_running_time(running_ms + elapsed_ms.min(MAX_TICK_MS), unix_ms, 0)?;
+        self.expire_jobs(unix_ms)?;
         Ok(true)
     }
 

@@ -4,13 +4,14 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use foldhash::HashMap;
-use frostproof_protocol::{Hash, Name, RequestId};
+use frostproof_protocol::{Hash, Name, PublicKey, RequestId};
 use smallvec::SmallVec;
 use tokio::sync::{mpsc, watch};
 
 use crate::{
     BanRecord, CaseAnswers, CaseKey, CaseRecord, EditionHead, ExclusionRecord, GroupBinding,
-    LoadTable, Outcome, Request, RequestOrigin, RetentionPolicy, TokenRecord, TokenScope, Totals,
+    LoadTable, Outcome, Request, RequestOrigin, RetentionPolicy, StoredJob, TokenRecord,
+    TokenScope, Totals,
     activity::Activity,
     backend::{Backend, Order},
     enrollments::EnrollmentCache,
@@ -51,11 +52,13 @@ pub enum StoreEvent {
         leader_unix_ms: Option<u64>,
     },
     RetentionSet(Arc<RetentionPolicy>),
+    JobSaved(StoredJob),
+    JobExpired(PublicKey),
 }
 
 /// The current state as events, and every later event.
 pub struct Subscription {
-    /// Bans, exclusions, open cases, pending requests and the running time, in that order.
+    /// Bans, exclusions, open cases, jobs, pending requests and the running time, in that order.
     pub initial_events: Vec<StoreEvent>,
     /// Closes when a snapshot replaces the state. Admission control bounds its length: a request
     /// stays pending until the subscriber has handled its `Accepted` event.
@@ -84,6 +87,7 @@ pub(crate) struct WorkingSet {
     pub(crate) excluded_masks: HashMap<Hash, u64>,
     pub(crate) bans: Vec<BanRecord>,
     pub(crate) tokens: HashMap<Hash, Arc<TokenRecord>>,
+    pub(crate) jobs: BTreeMap<PublicKey, StoredJob>,
     pub(crate) publishers: PublisherIndex,
     /// Those with a lifetime that no tick has started yet.
     pub(crate) unstarted_tokens: HashMap<Hash, Arc<TokenRecord>>,
@@ -154,6 +158,7 @@ impl WorkingSet {
             tracing::info!(token_id = token.id, name = ?token.name, "loaded an admin token");
         }
         let expiries: Vec<(Hash, u64)> = reader.read_prefix(Table::TokenExpiry.get_prefix())?;
+        let jobs = reader.read_prefix(Table::Job.get_prefix())?;
         exclusions
             .into_iter()
             .map(|(_, record)| StoreEvent::Excluded(record))
@@ -162,6 +167,7 @@ impl WorkingSet {
                     .map(|(_, record)| StoreEvent::Banned(record)),
             )
             .chain(cases.into_iter().map(StoreEvent::CaseOpened))
+            .chain(jobs.into_iter().map(StoreEvent::JobSaved))
             .chain(tokens.into_iter().flatten().map(StoreEvent::TokenAdded))
             .chain((expiries.into_iter()).map(|(hash, ms)| StoreEvent::TokenStarted(hash, ms)))
             .for_each(|event| working_set.handle_event(event));
@@ -184,6 +190,7 @@ impl WorkingSet {
         let initial_events = (self.bans.iter().cloned().map(StoreEvent::Banned))
             .chain(self.exclusions.iter().cloned().map(StoreEvent::Excluded))
             .chain(self.cases.values().cloned().map(StoreEvent::CaseOpened))
+            .chain(self.jobs.values().cloned().map(StoreEvent::JobSaved))
             .chain(requests)
             .chain((running_ms > 0).then_some(StoreEvent::Ticked {
                 running_ms,
@@ -282,6 +289,8 @@ impl WorkingSet {
                 self.token_expiries.insert(token_hash, expiry_ms);
             }
             StoreEvent::Ticked { .. } => {}
+            StoreEvent::JobSaved(job) => drop(self.jobs.insert(job.record.token.job_key, job)),
+            StoreEvent::JobExpired(key) => drop(self.jobs.remove(&key)),
             StoreEvent::RetentionSet(policy) => self.retention_policy = policy,
         }
     }

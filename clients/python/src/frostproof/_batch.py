@@ -240,7 +240,10 @@ def _poll_items(
 def _submit_chunk(
     gateways: Gateways, chunk: list[_Item], deadline: float, is_long_poll: bool
 ) -> tuple[Response, list[RequestStatus | Problem]]:
-    body = {"requests": [item.request.build_batch_item() for item in chunk]}
+    requests = [item.request for item in chunk]
+    if gateways.job_identity is not None:
+        requests = list(map(gateways.job_identity.authorize_request, requests))
+    body = {"requests": [request.build_batch_item() for request in requests]}
     call = Call(
         "POST",
         ["batches"],

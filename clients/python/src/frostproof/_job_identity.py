@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from ._errors import ClientTimeoutError, FrostproofError, IdTokenError
 from ._proxies import find_proxy
+from ._requests import Authorization, SignRequest
 
 _URL_VARIABLE = "ACTIONS_ID_TOKEN_REQUEST_URL"
 _TOKEN_VARIABLE = "ACTIONS_ID_TOKEN_REQUEST_TOKEN"
@@ -33,12 +34,24 @@ class JobIdentity:
     """A GitHub Actions job. It holds no lock, so it survives a fork."""
 
     def __init__(self, deployment_id: str, request_url: str, request_token: str) -> None:
+        self._deployment_id = deployment_id
         self._key = Ed25519PrivateKey.generate()
         self._public_key = self._key.public_key().public_bytes_raw()
         audience = f"frostproof:{deployment_id}:{hashlib.sha256(self._public_key).hexdigest()}"
         self._request_url = httpx.URL(request_url).copy_add_param("audience", audience)
         self._request_token = request_token
         self._current: _CurrentToken | None = None
+
+    def authorize_request(self, request: SignRequest) -> SignRequest:
+        """Add this job's authorization, unless the caller has signed one."""
+        if request.authorization is not None:
+            return request
+        message = b"frostproof/v1/job-authorization\0"
+        for name in (self._deployment_id.encode(), request.group.encode()):
+            message += len(name).to_bytes(4, "little") + name
+        signature = self._key.sign(message + request.compute_statement_hash())
+        authorization = Authorization(self._public_key.hex(), signature.hex())
+        return replace(request, authorization=authorization)
 
     def discard_token(self) -> None:
         self._current = None

@@ -43,13 +43,15 @@ class SignRequest:
         """
         if len(descriptor_hash) != 32:
             raise ValueError(f"descriptor_hash has {len(descriptor_hash)} bytes, expected 32")
-        encoded_statement = b"frostproof/v1/statement\0" + self.statement.encode_canonical()
-        statement_hash = hashlib.sha256(encoded_statement).digest()
-        message = b"frostproof/v1/authorization\0" + descriptor_hash + statement_hash
+        message = b"frostproof/v1/authorization\0" + descriptor_hash + self.compute_statement_hash()
         authorization = Authorization(
             requester_key.public_key().public_bytes_raw().hex(), requester_key.sign(message).hex()
         )
         return replace(self, authorization=authorization)
+
+    def compute_statement_hash(self) -> bytes:
+        encoded_statement = b"frostproof/v1/statement\0" + self.statement.encode_canonical()
+        return hashlib.sha256(encoded_statement).digest()
 
     def build_batch_item(self) -> dict[str, object]:
         fields = {

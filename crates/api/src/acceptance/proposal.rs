@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use frostproof_flow::{FairQueue, PAUSE_FACTOR, ROUND_COST, SizeClass, WINDOW_BYTES, compute_cost};
 use frostproof_protocol::{Group, Hash, Name, Priority};
-use frostproof_store::{Command, Request, RequestHeader, RequestOrigin, StoreReader};
+use frostproof_store::{Command, JobRecord, Request, RequestHeader, RequestOrigin, StoreReader};
 
 use super::{
     Authorizer,
@@ -92,6 +92,8 @@ pub(super) struct ProposedRequest {
     /// Another gateway committed it while it was queued here, so it needs no command.
     pub is_stored: bool,
     token_hash: Hash,
+    /// Set if this command must store the job.
+    job: Option<Arc<JobRecord>>,
 }
 
 impl ProposalQueue {
@@ -184,6 +186,7 @@ impl Proposal {
         reader: &StoreReader,
     ) -> AuthorizedProposal {
         let is_large_payload = self.permit.lane.has_large_payloads();
+        let mut last_job = None;
         let authorize_request = |request: ValidRequest| {
             let ValidRequest {
                 id,
@@ -192,6 +195,7 @@ impl Proposal {
                 statement_hash,
                 token,
                 caller,
+                job,
                 call_id,
                 accepted_at_unix_ms,
                 ..
@@ -208,7 +212,15 @@ impl Proposal {
                 accepted_at_unix_ms,
                 deadline_unix_ms: accepted_at_unix_ms + 1000 * fields.deadline_seconds,
             };
+            let is_stored =
+                is_large_payload && matches!(reader.get_request_summary(&id), Ok(Some(_)));
+            let job = job.filter(|job| {
+                !is_stored
+                    && last_job.replace(job.clone()).as_ref() != Some(job)
+                    && !reader.has_job(job)
+            });
             ProposedRequest {
+                job,
                 request: Arc::new(Request {
                     header,
                     statement: fields.statement,
@@ -220,8 +232,7 @@ impl Proposal {
                     caller,
                 },
                 group,
-                is_stored: is_large_payload
-                    && matches!(reader.get_request_summary(&id), Ok(Some(_))),
+                is_stored,
                 token_hash: token.token_hash,
             }
         };
@@ -252,7 +263,14 @@ impl AuthorizedProposal {
         let requests = self.requests.iter().filter(|proposed| !proposed.is_stored);
         requests.map(|proposed| {
             let (request, origin) = (proposed.request.clone(), proposed.origin.clone());
-            Command::Accept { request, origin }.require_token(proposed.token_hash)
+            let mut command = Command::Accept { request, origin };
+            if let Some(job) = proposed.job.clone() {
+                command = Command::WithJob {
+                    job,
+                    command: Box::new(command),
+                };
+            }
+            command.require_token(proposed.token_hash)
         })
     }
 }

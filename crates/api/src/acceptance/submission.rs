@@ -4,10 +4,10 @@ use std::{mem, sync::Arc};
 
 use frostproof_frost::MessageSigner;
 use frostproof_protocol::{
-    Authorization, Canonical, Group, Hash, Manifest, Name, Priority, PublicKey, RequestId,
-    RequesterSignature, Signature, SigningKey, get_public_key, verify_signature,
+    Authorization, Canonical, Group, Hash, JobAuthorization, Manifest, Name, Priority, PublicKey,
+    RequestId, RequesterSignature, Signature, SigningKey, get_public_key, verify_signature,
 };
-use frostproof_store::{CallerIdentity, StoreReader, TokenRecord, derive_request_id};
+use frostproof_store::{CallerIdentity, JobRecord, StoreReader, TokenRecord, derive_request_id};
 use rand::{Rng, RngExt};
 
 use super::look_up::WaitingRequest;
@@ -52,6 +52,8 @@ pub(super) struct ValidRequest {
     pub statement_hash: Hash,
     pub token: Arc<TokenRecord>,
     pub caller: Option<Arc<CallerIdentity>>,
+    /// Set if its key has signed `fields.authorization`.
+    pub job: Option<Arc<JobRecord>>,
     pub call_id: u64,
     pub accepted_at_unix_ms: u64,
 }
@@ -95,10 +97,10 @@ impl GroupCheck {
 }
 
 impl Submission {
-    /// `requests` must not be empty.
+    /// `requests` must not be empty. `job` is set if the call has a bound ID token.
     pub fn new(
         requests: Vec<Result<NewRequest, Problem>>,
-        token: &Arc<TokenRecord>,
+        (token, job): (&Arc<TokenRecord>, Option<Arc<JobRecord>>),
         manifest: &Manifest,
         reader: &StoreReader,
         authorizer: &Authorizer,
@@ -124,8 +126,14 @@ impl Submission {
             let request = check.group.clone().and_then(|group| {
                 check_group_settings(&group, &fields)?;
                 let unenrolled_mask = check.unenrolled_mask.clone()?;
+                let job = select_job(&group, job.as_ref(), &mut fields.authorization);
                 authorizer
-                    .check_authorization(&group, statement_hash, fields.authorization)
+                    .check_authorization(
+                        &group,
+                        statement_hash,
+                        fields.authorization,
+                        job.is_some(),
+                    )
                     .map_err(|problem| {
                         match manifest.find_former_gateway(&authorizer.requester_key) {
                             Some(_) => Problem::new(
@@ -144,6 +152,7 @@ impl Submission {
                     statement_hash,
                     token: token.clone(),
                     caller: None,
+                    job,
                     call_id,
                     accepted_at_unix_ms: unix_ms,
                 })
@@ -202,6 +211,21 @@ impl SubmittedRequest {
             self.request = Err(problem.clone());
         }
     }
+}
+
+/// Returns `job` if it has signed `authorization`, and the group's members verify its publisher. A job
+/// cannot know whether they do, so in any other group its authorization is dropped for the gateway's.
+fn select_job(
+    group: &Group,
+    job: Option<&Arc<JobRecord>>,
+    authorization: &mut Option<RequesterSignature>,
+) -> Option<Arc<JobRecord>> {
+    let job = job.filter(|job| {
+        authorization.is_some_and(|signed| signed.requester_key == job.token.job_key)
+    })?;
+    let is_listed = group.requester_keys.contains(&job.token.publisher_key);
+    authorization.take_if(|_| !is_listed);
+    is_listed.then(|| job.clone())
 }
 
 fn check_group_settings(group: &Group, request: &NewRequest) -> Result<(), Problem> {
@@ -267,6 +291,7 @@ impl Authorizer {
         group: &Group,
         statement_hash: Hash,
         supplied: Option<RequesterSignature>,
+        is_of_job: bool,
     ) -> Result<(), Problem> {
         let group_id = group.get_id();
         let Some(RequesterSignature {
@@ -278,12 +303,15 @@ impl Authorizer {
                 return Ok(());
             }
             let detail = format!(
-                "group {group_id} does not list this gateway as a requester, so the request needs the field `authorization`"
+                "group {group_id} does not list this gateway as a requester, so the request needs the field `authorization`, from a listed key or from a job of a listed publisher"
             );
             return Err(Problem::new(ErrorCode::AuthorizationRequired, detail));
         };
-        let message = encode_authorization(group, statement_hash);
-        let detail = if !group.requester_keys.contains(&key) {
+        let message = match is_of_job {
+            true => JobAuthorization::new(&group.descriptor, statement_hash).to_canonical_bytes(),
+            false => encode_authorization(group, statement_hash),
+        };
+        let detail = if !is_of_job && !group.requester_keys.contains(&key) {
             format!("authorization.requester_key {key} is not a requester of group {group_id}")
         } else if verify_signature(&key, &message, &signature).is_err() {
             format!(

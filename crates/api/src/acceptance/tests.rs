@@ -82,7 +82,7 @@ impl Harness {
         let token = &reader.list_tokens()[0];
         let submission = Submission::new(
             vec![Ok(request)],
-            token,
+            (token, None),
             &self.manifest,
             &reader,
             &self.authorizer,

@@ -127,17 +127,16 @@ impl Dispatcher {
             (self.backfill_window.live_calls).record_request(now, unix_ms, self.is_leading);
         }
         self.deadlines.add_request(sequence, &request.header);
-        let previous = (self.requests).insert(
-            id,
-            PendingRequest::new(
-                sequence,
-                request,
-                group_index,
-                class,
-                !self.is_leading,
-                context.now.monotonic,
-            ),
+        let mut pending = PendingRequest::new(
+            sequence,
+            request,
+            group_index,
+            class,
+            !self.is_leading,
+            context.now.monotonic,
         );
+        pending.job = context.job_tokens.find_job(&pending.request.header);
+        let previous = self.requests.insert(id, pending);
         assert!(
             previous.is_none(),
             "the store accepts a pending request once"

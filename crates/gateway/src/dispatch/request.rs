@@ -48,6 +48,8 @@ pub(super) struct PendingRequest {
     pub was_suspended: bool,
     /// A coordinator may retain it with the authorization that signers no longer honour.
     pub is_reauthorized: bool,
+    /// Set if a CI job's key has authorized the request.
+    pub job: Option<Arc<frostproof_store::JobRecord>>,
     pub slow_denials: Option<Box<SlowDenials>>,
 }
 
@@ -166,6 +168,7 @@ impl PendingRequest {
             has_failed: false,
             was_suspended: false,
             is_reauthorized: false,
+            job: None,
             slow_denials: None,
         }
     }

@@ -8,7 +8,7 @@ use frostproof_protocol::{Format, PublicKey};
 
 use super::request::{PendingRequest, RequestKey};
 
-/// A requester's key and a format.
+/// A requester's key and a format. All jobs of a publisher have its key here.
 pub(super) type Terms = (PublicKey, Format);
 
 enum TermsState {
@@ -88,8 +88,9 @@ impl TriedTerms {
 
 pub(super) fn get_terms(pending: &PendingRequest) -> Terms {
     let request = &pending.request;
-    (
-        request.header.authorization.requester_key,
-        request.statement.get_format(),
-    )
+    let requester_key = (pending.job.as_ref())
+        .map_or(request.header.authorization.requester_key, |job| {
+            job.token.publisher_key
+        });
+    (requester_key, request.statement.get_format())
 }

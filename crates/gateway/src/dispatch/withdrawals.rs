@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use frostproof_protocol::{FormerGateway, RequestId};
 use frostproof_store::{RefusalCode, RequestResult};
 
-use super::Dispatcher;
+use super::{Dispatcher, terms::get_terms};
 use crate::context::Context;
 
 impl Dispatcher {
@@ -40,10 +40,7 @@ impl Dispatcher {
         if !group.formats.contains(&format) {
             return Some(format!("the format {format}"));
         }
-        let (key, manifest) = (
-            pending.request.header.authorization.requester_key,
-            &context.manifest,
-        );
+        let (key, manifest) = (get_terms(pending).0, &context.manifest);
         let can_authorize_again = || {
             (pending.is_reauthorized
                 || manifest.find_former_gateway(&key) == Some(FormerGateway::Replaced))

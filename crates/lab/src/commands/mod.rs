@@ -3,6 +3,7 @@
 mod check;
 mod cluster;
 mod demo;
+mod issuer;
 mod load;
 mod run;
 mod simulate;
@@ -46,6 +47,8 @@ enum Command {
     Check(check::Arguments),
     /// Run the state machines of all roles in a deterministic simulation with faults
     Simulate(simulate::Arguments),
+    /// Run a local issuer of CI jobs' ID tokens, and print the variables of such a job
+    Issuer(issuer::Arguments),
     #[command(hide = true)]
     Node(NodeArguments),
 }
@@ -72,6 +75,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Report(arguments) => arguments.run(),
         Command::Check(arguments) => run_async(arguments.run()),
         Command::Simulate(arguments) => arguments.run(),
+        Command::Issuer(arguments) => arguments.run(),
         Command::Node(arguments) => arguments.run(),
     }?;
     frostproof_node::output::check_output()?;

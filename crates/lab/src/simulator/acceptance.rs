@@ -61,7 +61,7 @@ impl Simulation {
         };
         let submission = Submission::new(
             vec![Ok(request)],
-            token,
+            (token, None),
             &manifest,
             &api.reader,
             &api.authorizer,

@@ -3,8 +3,8 @@
 use borsh::BorshSerialize;
 
 use super::{
-    CoordinatorToGateway, CoordinatorToSigner, GatewayToCoordinator, GatewayToSigner,
-    SignerToCoordinator, SignerToGateway, TrafficClass,
+    CoordinatorToGateway, CoordinatorToSigner, DeclineReason, GatewayToCoordinator,
+    GatewayToSigner, RoundOutcome, RoundReply, SignerToCoordinator, SignerToGateway, TrafficClass,
 };
 use crate::{Evidence, Hash};
 
@@ -40,10 +40,38 @@ impl WireMessage for CoordinatorToSigner {
     }
 }
 
+fn convert_reason(reason: DeclineReason) -> DeclineReason {
+    match reason {
+        DeclineReason::IssuerUnavailable => DeclineReason::NotReady,
+        reason => reason,
+    }
+}
+
+fn convert_reply(mut reply: RoundReply) -> SignerToCoordinator {
+    if let RoundOutcome::Decline(reason) = &mut reply.outcome {
+        *reason = convert_reason(*reason);
+    }
+    reply.into()
+}
+
 impl WireMessage for SignerToCoordinator {
     fn convert_to_version_3(&self) -> Option<Vec<Self>> {
         match self {
-            Self::Replies(replies) => Some(replies.iter().cloned().map(Self::from).collect()),
+            Self::Replies(replies) => Some(replies.iter().cloned().map(convert_reply).collect()),
+            &Self::Reply {
+                round_counter,
+                outcome: RoundOutcome::Decline(reason),
+                replacement,
+            } => {
+                let outcome = RoundOutcome::Decline(reason);
+                (convert_reason(reason) != reason).then(|| {
+                    vec![convert_reply(RoundReply {
+                        round_counter,
+                        outcome,
+                        replacement,
+                    })]
+                })
+            }
             _ => None,
         }
     }
@@ -79,6 +107,23 @@ impl WireMessage for CoordinatorToGateway {
     fn convert_to_version_3(&self) -> Option<Vec<Self>> {
         match self {
             Self::SignerStalled(_) => Some(Vec::new()),
+            Self::Blocked {
+                decline_reasons, ..
+            } if decline_reasons
+                .iter()
+                .any(|(_, reason)| convert_reason(*reason) != *reason) =>
+            {
+                let mut message = self.clone();
+                if let Self::Blocked {
+                    decline_reasons, ..
+                } = &mut message
+                {
+                    decline_reasons
+                        .iter_mut()
+                        .for_each(|(_, reason)| *reason = convert_reason(*reason));
+                }
+                Some(vec![message])
+            }
             Self::SignedBatch(results) => Some(results.iter().cloned().map(Self::from).collect()),
             _ => None,
         }
@@ -93,6 +138,10 @@ impl WireMessage for CoordinatorToGateway {
 }
 
 impl WireMessage for GatewayToSigner {
+    fn convert_to_version_3(&self) -> Option<Vec<Self>> {
+        matches!(self, Self::JobToken(_)).then(Vec::new)
+    }
+
     fn get_payload_owner(&self) -> Option<Hash> {
         match self {
             Self::Case(case) => Some(case.proof.package.descriptor_hash),
@@ -105,6 +154,10 @@ impl WireMessage for GatewayToSigner {
 }
 
 impl WireMessage for SignerToGateway {
+    fn convert_to_version_3(&self) -> Option<Vec<Self>> {
+        matches!(self, Self::FetchJobToken { .. }).then(Vec::new)
+    }
+
     fn get_payload_owner(&self) -> Option<Hash> {
         match self {
             Self::Transcript(transcript) => Some(transcript.package.descriptor_hash),

@@ -1,7 +1,7 @@
 //! Between a gateway and a signer. Except for pings, only the gateway leader sends, and a signer
 //! answers on the link with the highest announced term.
 
-use std::time::Duration;
+use std::{fmt, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -45,6 +45,23 @@ pub enum GatewayToSigner {
         /// By the leader's monotonic clock.
         sent_at_us: u64,
     },
+    /// Precedes the dispatch of a job's first request in a group, and answers `FetchJobToken`.
+    JobToken(Arc<JobToken>),
+}
+
+/// A CI job's ID token, which is bound to `job_key`. The signer verifies all three fields.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct JobToken {
+    pub job_key: PublicKey,
+    /// The requester key of the rule that the token matches.
+    pub publisher_key: PublicKey,
+    pub token: String,
+}
+
+impl fmt::Debug for JobToken {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "the token of job {}", self.job_key)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -76,6 +93,11 @@ pub enum SignerToGateway {
     /// The hook took `SLOW_HOOK_DURATION` or more to deny the request, whose dispatch may have ended
     /// meanwhile.
     SlowDenial(RequestId),
+    /// A round of this group has an authorization by an unknown key.
+    FetchJobToken {
+        descriptor_hash: Hash,
+        job_key: PublicKey,
+    },
 }
 
 /// The shortest lease of a dispatch.

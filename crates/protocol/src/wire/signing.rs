@@ -125,4 +125,6 @@ pub enum DeclineReason {
     HookUnavailable,
     AuditLogUnavailable,
     SelfCheckFailed,
+    /// The key that signed a job's ID token is not cached, and its issuer does not answer.
+    IssuerUnavailable,
 }

@@ -11,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use frostproof_protocol::{Format, Hash, Manifest, Name, PublicKey, Role};
+use frostproof_protocol::{Format, Hash, Manifest, Name, PublicKey, PublisherRule, Role};
 use serde::{Deserialize, Serialize};
 
 pub use self::{decisions::Decisions, review::Review};
@@ -61,6 +61,9 @@ pub struct Approvals {
     version: u32,
     /// By group key, so that a second descriptor for one key cannot pass as a new group.
     groups: BTreeMap<PublicKey, GroupApproval>,
+    /// The rules of the requesters that are trusted publishers, by requester key. Release 0.3.0 rejects the field.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    publishers: BTreeMap<PublicKey, PublisherRule>,
 }
 
 impl Default for Approvals {
@@ -68,6 +71,7 @@ impl Default for Approvals {
         Self {
             version: FILE_VERSION,
             groups: BTreeMap::new(),
+            publishers: BTreeMap::new(),
         }
     }
 }
@@ -94,6 +98,16 @@ impl Approvals {
         let mut approvals = Self::load(path)?;
         for review in reviews {
             approvals.apply_review(review);
+        }
+        if !approvals.publishers.is_empty() {
+            let requesters = approvals
+                .groups
+                .values()
+                .flat_map(|group| &group.terms.requesters);
+            let approved_keys = BTreeSet::from_iter(requesters.map(|requester| requester.key));
+            approvals
+                .publishers
+                .retain(|key, _| approved_keys.contains(key));
         }
         approvals.save(path)
     }
@@ -135,7 +149,9 @@ impl Approvals {
                     }));
             }
             let approval = self.groups.get(&entry.group_key);
-            reviews.push(Review::new(group.clone(), listed, approval, is_gateway));
+            let mut review = Review::new(group.clone(), listed, approval, is_gateway);
+            review.known_rules = review.select_rules(&self.publishers);
+            reviews.push(review);
         }
         reviews
     }
@@ -146,8 +162,10 @@ impl Approvals {
             group,
             added,
             withdrawn,
+            added_rules,
             ..
         } = review;
+        self.publishers.extend(added_rules);
         let mut terms = (self.groups.remove(&group.descriptor.group_key))
             .filter(|approval| approval.descriptor_hash == group.descriptor_hash)
             .map_or_else(Terms::default, |approval| approval.terms);

@@ -1,8 +1,8 @@
 //! The difference between one group's terms in a manifest and its approval.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use frostproof_protocol::Group;
+use frostproof_protocol::{Group, PublicKey, PublisherRule};
 
 use super::{GroupApproval, Requester, Terms};
 
@@ -21,6 +21,11 @@ pub struct Review {
     pub withdrawn: Terms,
     /// The listed requesters that are gateways.
     pub gateways: Vec<Requester>,
+    /// The approved rules of the listed requesters that are trusted publishers, by requester key.
+    pub known_rules: BTreeMap<PublicKey, PublisherRule>,
+    /// Likewise, those that are not approved yet. A publisher's key authorizes nothing without its rule.
+    pub added_rules: BTreeMap<PublicKey, PublisherRule>,
+    accepts_rules: bool,
 }
 
 impl Review {
@@ -63,6 +68,9 @@ impl Review {
             },
             withdrawn,
             gateways,
+            known_rules: BTreeMap::new(),
+            added_rules: BTreeMap::new(),
+            accepts_rules: true,
             group,
         }
     }
@@ -74,13 +82,36 @@ impl Review {
         (self.added.requesters).retain(|requester| !self.gateways.contains(requester));
     }
 
+    /// Proposes those of `rules` that are of listed requesters. Each must be under its own requester key.
+    pub fn add_rules(&mut self, rules: &BTreeMap<PublicKey, PublisherRule>) {
+        if self.accepts_rules {
+            self.added_rules = self.select_rules(rules);
+            self.added_rules
+                .retain(|key, _| !self.known_rules.contains_key(key));
+        }
+    }
+
+    pub(super) fn select_rules(
+        &self,
+        rules: &BTreeMap<PublicKey, PublisherRule>,
+    ) -> BTreeMap<PublicKey, PublisherRule> {
+        (self
+            .honoured
+            .requesters
+            .iter()
+            .chain(&self.added.requesters))
+        .filter_map(|requester| Some((requester.key, rules.get(&requester.key)?.clone())))
+        .collect()
+    }
+
     /// Leaves only the withdrawals, also after [`Self::add_registry_gateways`].
     pub fn discard_additions(&mut self) {
         self.added = Terms::default();
         self.gateways.clear();
+        self.accepts_rules = false;
     }
 
     pub fn has_changes(&self) -> bool {
-        !self.added.is_empty() || !self.withdrawn.is_empty()
+        !self.added.is_empty() || !self.withdrawn.is_empty() || !self.added_rules.is_empty()
     }
 }

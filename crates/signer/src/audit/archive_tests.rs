@@ -25,6 +25,7 @@ pub(crate) fn create_record(number: u64) -> Record {
         digest: None,
         digests: vec![format!("sha256:{hash}")],
         digest_count: Some(1),
+        job: None,
         requester: format!("requester-{number}").parse().unwrap(),
         authorization: RequesterSignature {
             requester_key: PublicKey([1; 32]),

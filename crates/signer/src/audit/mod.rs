@@ -18,7 +18,7 @@ mod writer;
 pub(crate) use archive::archive_segments;
 pub(crate) use reader::read_last_headers;
 pub use reader::{AuditError, Entry, LogSummary, TornTail, read_log};
-pub use record::{AUDIT_LOG_VERSION, Event, Record, StatementSummary};
+pub use record::{AUDIT_LOG_VERSION, Event, JobSummary, Record, StatementSummary};
 pub use search::{Filter, SearchResult, search_log};
 pub use segment::open_segment_file;
 pub(crate) use writer::LogWriter;

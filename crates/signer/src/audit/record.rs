@@ -1,7 +1,10 @@
 //! What the audit log records.
 
+use std::sync::Arc;
+
 use frostproof_protocol::{
-    Format, Hash, Name, PolicyReason, PublicKey, RequestId, RequesterSignature, RoundHeader, Signed,
+    Claims, Format, Hash, Name, PolicyReason, PublicKey, RequestId, RequesterSignature,
+    RoundHeader, Signed,
 };
 use serde::{Deserialize, Serialize};
 
@@ -78,12 +81,23 @@ pub struct StatementSummary {
     pub requester: Name,
     /// Proves to a third party that the requester authorized `statement_hash`.
     pub authorization: RequesterSignature,
+    /// Set if `requester` is a trusted publisher. `authorization` is then its job's, over a `JobAuthorization`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub job: Option<Arc<JobSummary>>,
     pub request_id: RequestId,
     pub coordinator: Name,
     pub package_hash: Hash,
     /// Of the rounds that brought the statement, so that one sync serves P6 and P10.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub headers: Vec<Signed<RoundHeader>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobSummary {
+    pub publisher_key: PublicKey,
+    /// The SHA-256 of the ID token. `data_dir/jobs/TOKEN_HASH.json` has its [`frostproof_oidc::JobProof`].
+    pub token_hash: Hash,
+    pub claims: Claims,
 }
 
 impl StatementSummary {

@@ -6,6 +6,7 @@
 use std::{
     collections::HashMap,
     future::poll_fn,
+    path::PathBuf,
     pin::{Pin, pin},
     sync::{Arc, Mutex, MutexGuard, Weak},
     task::{Context, Poll, Waker},
@@ -15,8 +16,10 @@ use std::{
 use frostproof_distribution::Subscriber;
 use frostproof_node::{EncodedMessage, LinkTable, PeerEvent, VmGeneration, Witness};
 use frostproof_protocol::{Manifest, PublicKey, wire::decode_message};
+use frostproof_provision::files::{Access, replace_file};
 use frostproof_transport::{EventSink, LinkEvent};
 use tokio::{
+    runtime::Handle,
     task::{AbortHandle, JoinSet, coop::unconstrained},
     time::Sleep,
 };
@@ -38,6 +41,8 @@ pub(super) struct Environment {
     pub subscriber: Arc<Subscriber>,
     pub witness: Witness,
     pub bundles: BundleDirectory,
+    /// Holds the proofs of CI jobs.
+    pub job_directory: PathBuf,
     pub storage: Storage,
     pub vm_generation: VmGeneration,
     pub approvals_watch: FileWatch,
@@ -271,6 +276,18 @@ impl State {
                     self.environment.storage.save_evidence(file_name, json);
                 }
                 Output::Bundle(operation) => self.environment.bundles.queue_operation(operation),
+                Output::FetchIssuerKeys(issuer) => self.start_key_fetch(issuer),
+                Output::SaveJobProof { token_hash, json } => {
+                    let path = self
+                        .environment
+                        .job_directory
+                        .join(format!("{token_hash}.json"));
+                    tokio::task::spawn_blocking(move || {
+                        if let Err(error) = replace_file(&path, Access::Secret, json.as_bytes()) {
+                            tracing::error!(%error, "cannot save a job's proof");
+                        }
+                    });
+                }
                 Output::RunJob(job) => {
                     let event_loop = self.get_event_loop();
                     let handle = self.environment.worker_pools.spawn_job(job);
@@ -315,6 +332,17 @@ impl State {
             self.environment.vm_generation.restart_if_changed();
             (self.links).send_message(&peer, &EncodedMessage::new(message));
         }
+    }
+
+    fn start_key_fetch(&self, issuer: String) {
+        let (event_loop, runtime) = (self.get_event_loop(), Handle::current());
+        let finish = move |issuer: String, result| {
+            runtime.spawn(async move {
+                event_loop
+                    .update_signer(|signer, now| signer.handle_issuer_keys(now, &issuer, result));
+            });
+        };
+        frostproof_oidc::start_fetch(issuer, finish);
     }
 
     fn get_event_loop(&self) -> EventLoop {

@@ -145,6 +145,7 @@ async fn serve(
         storage: storage.clone(),
         vm_generation,
         approvals_watch,
+        job_directory: config.data_dir.join("jobs"),
         worker_pools: WorkerPools::new(thread_count),
         hook_runner: config.policy.hook.clone().map(HookRunner::new),
     };

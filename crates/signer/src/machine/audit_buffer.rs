@@ -86,7 +86,9 @@ impl AuditBuffer {
         }
         if recorded_batch_number.is_none() {
             self.recent_statements.insert(key, self.batch_number);
-            let texts = statement.names.iter().chain(&statement.digests);
+            let claims = statement.job.iter().flat_map(|job| &job.claims);
+            let texts = (statement.names.iter().chain(&statement.digests))
+                .chain(claims.flat_map(|(name, value)| [name, value]));
             byte_count += STATEMENT_RECORD_BYTES
                 + statement.headers.len() * HEADER_BYTES
                 + texts.map(String::len).sum::<usize>();

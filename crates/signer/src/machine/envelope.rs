@@ -96,8 +96,12 @@ mod tests {
                 coordinator: peers.get_coordinator(0),
                 group: request.descriptor_hash,
             };
-            let verification =
-                verify_messages(&keyring, vec![(owner, vec![request.clone()])]).remove(0);
+            let verification = verify_messages(
+                &keyring,
+                &Default::default(),
+                vec![(owner, vec![request.clone()])],
+            )
+            .remove(0);
             let mut round = verification.batch.unwrap().rounds.remove(0);
             let sent_package = round.package.clone();
             let membership = keyring.memberships.get_mut(&request.descriptor_hash);

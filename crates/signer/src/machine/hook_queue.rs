@@ -265,6 +265,7 @@ fn create_query(
         group: statement.group.get_id().clone(),
         requester: statement.requester.clone(),
         requester_key: statement.requester_key,
+        claims: statement.job.as_ref().map(|job| job.summary.claims.clone()),
         request_id: request.request_id,
         statement_hash: statement.statement_hash,
         names: statement.subjects.names.clone(),

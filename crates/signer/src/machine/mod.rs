@@ -12,6 +12,7 @@ mod evidence_sync;
 mod grace_nonces;
 mod headers;
 mod hook_queue;
+mod job_tokens;
 mod jobs;
 mod link;
 mod nonce_pool;
@@ -49,6 +50,7 @@ use self::{
     evidence_sync::EvidenceSync,
     headers::HeaderHistory,
     hook_queue::HookQueue,
+    job_tokens::JobTokens,
     jobs::Workers,
     link::CoordinatorLink,
     nonce_pool::NonceSource,
@@ -120,6 +122,13 @@ pub enum Output {
         json: String,
     },
     Bundle(BundleOperation),
+    /// Answer with [`Signer::handle_issuer_keys`], exactly once.
+    FetchIssuerKeys(String),
+    /// Keep the proof that a job's key spoke for its publisher. No share waits for it.
+    SaveJobProof {
+        token_hash: Hash,
+        json: String,
+    },
 }
 
 #[derive(Default)]
@@ -158,6 +167,7 @@ pub struct Signer {
     started_link_count: u64,
     workers: Workers,
     request_queue: RequestQueue,
+    job_tokens: JobTokens,
     hook_queue: HookQueue,
     recent_declines: RecentDeclines,
     rate_limiter: Option<RateLimiter>,
@@ -210,6 +220,7 @@ impl Signer {
             started_link_count: 0,
             workers: Workers::new(options.worker_count),
             request_queue: RequestQueue::default(),
+            job_tokens: JobTokens::default(),
             hook_queue: HookQueue::new(),
             recent_declines: RecentDeclines::new(),
             rate_limiter: None,
@@ -227,6 +238,7 @@ impl Signer {
             convictions: RecentMap::new(RECENT_CASE_COUNT),
             accused_groups: BTreeSet::new(),
         };
+        signer.job_tokens.set_keyring(&signer.keyring);
         signer.set_policy(options.policy);
         signer.update_gauges();
         signer
@@ -276,6 +288,7 @@ impl Signer {
             self.hook_queue.poll_deadline = None;
             self.start_hook_queries();
         }
+        self.handle_job_timeouts();
         self.process_deliveries();
         self.serve_links();
         self.check_small_proofs();
@@ -319,6 +332,7 @@ impl Signer {
         while let Some(peer) = self.links.keys().copied().find(is_retired) {
             self.end_link(&peer);
         }
+        self.job_tokens.set_keyring(&keyring);
         self.keyring = Arc::new(keyring);
         self.set_policy(policy);
         self.case_verdicts.clear();
@@ -358,6 +372,7 @@ impl Signer {
             self.stored_bundles.get_deadline(),
             self.hooks.get_next_timeout(),
             self.hook_queue.poll_deadline,
+            self.job_tokens.get_deadline(),
             self.get_header_expiry_deadline(),
         ];
         let link_deadlines = (self.links.values())
@@ -476,6 +491,7 @@ impl Signer {
 
     fn flush_buffers(&mut self) {
         self.flush_deadline = None;
+        self.actions.outputs.extend(self.job_tokens.take_proofs());
         self.report_headers();
         self.flush_audit_records();
     }

@@ -44,6 +44,9 @@ impl Signer {
                 };
                 self.send_message(peer, Outgoing::Gateway(message), None)
             }
+            GatewayToSigner::JobToken(token) => {
+                self.check_job_token(peer, token, self.now.monotonic)
+            }
             GatewayToSigner::Case(case) => self.handle_proof(Proof::Case(case)),
         }
     }

@@ -216,6 +216,7 @@ impl Signer {
             digest_count: Some(digests.len()),
             requester: statement.requester.clone(),
             authorization: request.authorization,
+            job: statement.job.as_ref().map(|job| job.summary.clone()),
             request_id: request.request_id,
             coordinator: self.keyring.coordinators[&batch.owner.coordinator]
                 .name
@@ -223,6 +224,9 @@ impl Signer {
             package_hash: batch.rounds[0].header.body.package_hash,
             headers: batch.rounds.iter().map(|round| round.header).collect(),
         };
+        if let Some(job) = &statement.job {
+            self.job_tokens.record_use(job);
+        }
         let key = (statement.get_key(), decline_reason);
         let (batch_number, byte_count) =
             self.audit_buffer

@@ -9,6 +9,7 @@ use frostproof_protocol::{PublicKey, wire::TrafficClass};
 
 use super::{
     Job, JobResult, Output, Signer, Time,
+    job_tokens::JobTable,
     jobs::{Placement, SINGLE_QUANTUM_ROUND_COUNT, Stage},
     nonce_pool::MAX_OFFER_SIZE,
     request_queue::Message,
@@ -144,13 +145,14 @@ impl Signer {
     }
 
     fn create_verification_task(
-        &self,
+        &mut self,
         class: TrafficClass,
         items: Vec<Message>,
     ) -> VerificationTask<Message> {
         VerificationTask {
             class,
             keyring: self.keyring.clone(),
+            jobs: self.job_tokens.get_snapshot(self.now.unix_ms),
             started_link_count: self.started_link_count,
             items,
         }
@@ -167,6 +169,11 @@ impl Signer {
                 batch.class = task.class;
             }
             if is_keyring_current {
+                self.hold_job_rounds(
+                    (coordinator, task.class),
+                    &task.jobs,
+                    &mut verification.rejections,
+                );
                 self.apply_verification(verification);
                 continue;
             }
@@ -236,6 +243,7 @@ impl Signer {
 struct VerificationTask<T> {
     class: TrafficClass,
     keyring: Arc<Keyring>,
+    jobs: Arc<JobTable>,
     started_link_count: u64,
     items: Vec<T>,
 }
@@ -243,9 +251,10 @@ struct VerificationTask<T> {
 impl VerificationTask<Message> {
     fn run(self) -> VerificationTask<Verification> {
         VerificationTask {
-            items: verify_messages(&self.keyring, self.items),
+            items: verify_messages(&self.keyring, &self.jobs, self.items),
             class: self.class,
             keyring: self.keyring,
+            jobs: self.jobs,
             started_link_count: self.started_link_count,
         }
     }

@@ -8,12 +8,15 @@ use frostproof_frost::{
     KeyShare, Round, RoundInput, SignatureVerifier, SignedMessage, build_rounds, verify_signatures,
 };
 use frostproof_protocol::{
-    Authorization, Canonical, CommitmentPackage, Group, Hash, Name, PackageBuilder, PublicKey,
-    RoundHeader, RoundId, Signed,
+    Authorization, Canonical, CommitmentPackage, Group, Hash, JobAuthorization, Name,
+    PackageBuilder, PublicKey, RoundHeader, RoundId, Signed,
     wire::{DeclineReason, SignRequest, TrafficClass, WireCommitment},
 };
 
-use super::owner_queue::Owner;
+use super::{
+    job_tokens::{JobTable, VerifiedJob},
+    owner_queue::Owner,
+};
 use crate::{Keyring, keyring::Membership};
 
 /// The authorization hash and the requester's key.
@@ -27,6 +30,8 @@ pub(super) struct AuthorizedStatement {
     pub authorization_hash: Hash,
     pub requester: Name,
     pub requester_key: PublicKey,
+    /// Set if `requester` is a trusted publisher. `requester_key` is then the job's.
+    pub job: Option<Arc<VerifiedJob>>,
     pub subjects: Subjects,
 }
 
@@ -76,6 +81,7 @@ struct StatementDraft<'a> {
     membership: &'a Membership,
     key_share: &'a KeyShare,
     requester_name: &'a Name,
+    job: Option<&'a Arc<VerifiedJob>>,
     verifier: &'a SignatureVerifier,
     statement_hash: Hash,
     authorization_bytes: Vec<u8>,
@@ -106,10 +112,11 @@ struct RoundDraft<'a> {
 /// The signatures are verified last, because even a lone round has two, which share the lanes.
 pub(super) fn verify_messages(
     keyring: &Keyring,
+    jobs: &JobTable,
     messages: Vec<(Owner, Vec<SignRequest>)>,
 ) -> Vec<Verification> {
     let statements = Vec::from_iter(
-        (messages.iter()).map(|(_, requests)| check_statement(keyring, &requests[0])),
+        (messages.iter()).map(|(_, requests)| check_statement(keyring, jobs, &requests[0])),
     );
     let mut packages = Vec::with_capacity(messages.len());
     for ((owner, requests), statement) in messages.iter().zip(&statements) {
@@ -197,7 +204,12 @@ fn finish_message<'a>(
             statement: Arc::new(AuthorizedStatement {
                 group: statement.membership.group.clone(),
                 statement_hash: statement.statement_hash,
-                authorization_hash: Hash::digest(&statement.authorization_bytes),
+                authorization_hash: Authorization {
+                    descriptor_hash: statement.membership.group.descriptor_hash,
+                    statement_hash: statement.statement_hash,
+                }
+                .compute_hash(),
+                job: statement.job.cloned(),
                 requester: statement.requester_name.clone(),
                 requester_key: rounds[0].request.authorization.requester_key,
                 subjects: get_subjects(&rounds[0].request.statement),
@@ -213,6 +225,7 @@ fn finish_message<'a>(
 
 fn check_statement<'a>(
     keyring: &'a Keyring,
+    jobs: &'a JobTable,
     request: &SignRequest,
 ) -> Result<StatementDraft<'a>, DeclineReason> {
     let (membership, key_share) = (keyring.memberships.get(&request.descriptor_hash))
@@ -222,22 +235,46 @@ fn check_statement<'a>(
     validate_statement(&request.statement).map_err(|_| DeclineReason::MalformedPackage)?;
     // P8. A later manifest or approval can pass these checks, so the decline is transient and unsigned.
     let terms = &membership.terms;
-    let requester = (terms.requesters.iter())
-        .find(|requester| requester.key == request.authorization.requester_key)
+    let find_requester = |key| {
+        terms
+            .requesters
+            .iter()
+            .find(|requester| requester.key == key)
+    };
+    let key = request.authorization.requester_key;
+    // Anyone can get a token that is bound to a listed key, so such a token must not count.
+    let (requester, job) = (find_requester(key).map(|requester| (requester, None)))
+        .or_else(|| {
+            let job = jobs.get(&key)?;
+            Some((find_requester(job.summary.publisher_key)?, Some(job)))
+        })
         .filter(|_| terms.formats.contains(&request.statement.get_format()))
         .filter(|_| !group.is_foreign_certification(&request.statement))
         .ok_or(DeclineReason::Unauthorized)?;
-    let authorization = Authorization {
-        descriptor_hash: group.descriptor_hash,
-        statement_hash: request.statement.compute_hash(),
+    let (descriptor_hash, statement_hash) =
+        (group.descriptor_hash, request.statement.compute_hash());
+    let (verifier, authorization_bytes) = match job {
+        Some(job) => (
+            &job.verifier,
+            JobAuthorization::new(&group.descriptor, statement_hash).to_canonical_bytes(),
+        ),
+        None => (
+            &keyring.requesters[&key].verifier,
+            Authorization {
+                descriptor_hash,
+                statement_hash,
+            }
+            .to_canonical_bytes(),
+        ),
     };
     Ok(StatementDraft {
         membership,
         key_share,
         requester_name: &requester.name,
-        verifier: &keyring.requesters[&requester.key].verifier,
-        statement_hash: authorization.statement_hash,
-        authorization_bytes: authorization.to_canonical_bytes(),
+        job,
+        verifier,
+        statement_hash,
+        authorization_bytes,
         message: build_message(&request.statement),
     })
 }
@@ -387,7 +424,8 @@ mod tests {
                 inject_fault(&mut requests[0]);
                 (owner, requests)
             }));
-        let verifications = verify_messages(&peers.create_keyring(0), messages.clone());
+        let verifications =
+            verify_messages(&peers.create_keyring(0), &JobTable::new(), messages.clone());
         assert_eq!(verifications.len(), faults.len());
         for ((verification, (_, requests)), (_, reasons)) in
             verifications.into_iter().zip(messages).zip(faults)

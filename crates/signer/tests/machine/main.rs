@@ -8,6 +8,7 @@ mod leader_changes;
 mod nonces;
 mod observer;
 mod policy;
+mod publishers;
 mod rounds;
 mod scheduling;
 mod stored_bundles;

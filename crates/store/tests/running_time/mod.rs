@@ -342,3 +342,82 @@ fn start_keeps_the_ages_and_the_remaining_lifetimes_of_release_0_3() {
         assert!(reader.has_token_expired(&tokens[1], 0));
     }
 }
+
+#[test]
+fn job_ends_with_its_pending_requests_however_the_commands_are_batched() {
+    let create_job_request = |key_byte: u8, idempotency_key, end_unix_ms| {
+        let (mut request, job_key) = (
+            Request::clone(&create_request("g", idempotency_key, b"")),
+            PublicKey([key_byte; 32]),
+        );
+        request.header.authorization.requester_key = job_key;
+        let token = frostproof_protocol::wire::JobToken {
+            job_key,
+            publisher_key: PublicKey([9; 32]),
+            token: String::new(),
+        };
+        let job = Arc::new(frostproof_store::JobRecord {
+            token,
+            end_unix_ms,
+            lifetime_ms: end_unix_ms,
+        });
+        let command = Box::new(create_accept(&Arc::new(request)));
+        (
+            Command::WithJob {
+                job: job.clone(),
+                command,
+            },
+            job,
+        )
+    };
+    let (expiring, expiring_job) = create_job_request(101, "expiring", 2000);
+    let (renewed, _) = create_job_request(102, "renewed", 2000);
+    let (renewal, renewed_job) = create_job_request(102, "renewal", 2001);
+    let commands = [
+        expiring,
+        renewed.clone(),
+        create_accept(&create_request("g", "other", b"")),
+        create_tick(1, 9000),
+        renewal,
+        renewed,
+        create_tick(9001, 1999),
+        create_tick(11_000, 1),
+    ];
+    for batch_size in [1, 3, commands.len()] {
+        let (directory, mut store) = open_started_store();
+        for batch in commands.chunks(batch_size) {
+            assert_eq!(store.get_reader().get_totals().refused_count, 0);
+            apply(&mut store, batch);
+            store = reopen_store(store, directory.path());
+        }
+        let reader = store.get_reader();
+        let outcome = reader
+            .get_request_by_sequence(0)
+            .unwrap()
+            .unwrap()
+            .outcome
+            .unwrap();
+        assert!(matches!(
+            outcome.result,
+            RequestResult::Refused {
+                code: RefusalCode::AuthorizationExpired,
+                ..
+            }
+        ));
+        assert_eq!(reader.get_total_pending_load().request_count, 3);
+        assert_eq!(
+            [&expiring_job, &renewed_job].map(|job| reader.has_job(job)),
+            [false, true]
+        );
+        apply(&mut store, &[create_tick(11_001, 1999)]);
+        assert!(reader.has_job(&renewed_job));
+        apply(&mut store, &[create_tick(13_000, 1)]);
+        assert_eq!(
+            (
+                reader.get_totals().refused_count,
+                reader.has_job(&renewed_job)
+            ),
+            (3, false)
+        );
+    }
+}

@@ -1,15 +1,23 @@
 //! Shows changes to a signer's approvals in plain words, and asks its operator to confirm them.
 
 use std::{
+    collections::BTreeMap,
     io::{self, IsTerminal},
     path::Path,
 };
 
 use anyhow::{Context, Result, ensure};
+use frostproof_client::Publisher;
 use frostproof_formats::compute_key_id;
 use frostproof_node::output::check_complete_output;
-use frostproof_protocol::{Format, Manifest, Name};
-use frostproof_provision::approvals::{Decisions, Requester, Review};
+use frostproof_oidc::validate_rule;
+use frostproof_protocol::{Format, Manifest, Name, PublicKey, PublisherRule, json::parse_json};
+use frostproof_provision::{
+    approvals::{Decisions, Requester, Review},
+    files::{Access, read_file},
+};
+
+const MAX_PUBLISHERS_BYTES: u64 = 256 << 20;
 
 #[derive(clap::Args)]
 pub struct Consent {
@@ -19,6 +27,28 @@ pub struct Consent {
     /// In groups that serve bearer tokens, approve the registry's present and future gateways
     #[arg(long)]
     registry_gateways: bool,
+    /// The output of `publishers list --json`, to show and approve the requesters that are trusted publishers
+    #[arg(long, value_name = "FILE", value_parser = read_rules)]
+    publishers: Option<BTreeMap<PublicKey, PublisherRule>>,
+}
+
+/// The file needs no trust: a rule counts only for the requester whose key is derived from it.
+fn read_rules(path: &str) -> Result<BTreeMap<PublicKey, PublisherRule>, String> {
+    #[derive(serde::Deserialize)]
+    struct PublisherList {
+        items: Vec<Publisher>,
+    }
+    let bytes = read_file(Path::new(path), Access::Public, MAX_PUBLISHERS_BYTES)
+        .map_err(|error| error.to_string())?;
+    let list: PublisherList = parse_json(&bytes).map_err(|error| error.to_string())?;
+    (list.items.iter())
+        .map(|publisher| {
+            let rule = publisher.get_rule();
+            validate_rule(&rule)
+                .map_err(|cause| format!("publisher {}: {cause}", publisher.name))?;
+            Ok((rule.compute_requester_key(), rule))
+        })
+        .collect()
 }
 
 impl Consent {
@@ -32,6 +62,11 @@ impl Consent {
     pub fn show_changes(&self, mut reviews: Vec<Review>, is_enrolling: bool) -> Vec<Review> {
         if self.registry_gateways {
             reviews.iter_mut().for_each(Review::add_registry_gateways);
+        }
+        if let Some(rules) = &self.publishers {
+            reviews
+                .iter_mut()
+                .for_each(|review| review.add_rules(rules));
         }
         reviews.retain(|review| review.has_changes() || is_enrolling && review.is_new_group);
         reviews.iter().for_each(print_review);
@@ -94,6 +129,21 @@ pub fn describe_skipped_group(id: &Name) -> String {
     format!("Group {id} is declined. To accept it, run `manifest enroll --join-group {id}`.")
 }
 
+fn print_publisher(Requester { name, key }: &Requester, rule: &PublisherRule) {
+    println!(
+        "  + Sign whatever a CI job of {name} ({}) authorizes, until {} s after its ID token expires.",
+        compute_key_id(key),
+        rule.authorization_seconds
+    );
+    println!(
+        "    This signer fetches the keys of {:?}, and requires these claims:",
+        rule.issuer
+    );
+    for (name, value) in &rule.claims {
+        println!("      {name:?} = {value:?}");
+    }
+}
+
 pub fn print_review(review: &Review) {
     let descriptor = &review.group.descriptor;
     println!(
@@ -130,7 +180,13 @@ pub fn print_review(review: &Review) {
         };
         println!("  + Sign in the format {format}{remark}.");
     }
-    for requester @ Requester { name, key } in &review.added.requesters {
+    let completed = (review.honoured.requesters.iter())
+        .filter(|requester| review.added_rules.contains_key(&requester.key));
+    for requester @ Requester { name, key } in review.added.requesters.iter().chain(completed) {
+        if let Some(rule) = review.added_rules.get(key).or(review.known_rules.get(key)) {
+            print_publisher(requester, rule);
+            continue;
+        }
         let remark = match review.gateways.contains(requester) {
             true => " It is a gateway, and acts for anyone to whom the registry gives a token.",
             false => "",
