@@ -13,6 +13,7 @@ mod keyring_loader;
 mod policy_hook;
 mod priority;
 mod reply_buffer;
+mod spill_file;
 mod standby;
 mod storage;
 mod worker_pools;
@@ -41,6 +42,7 @@ use self::{
     file_watch::FileWatch,
     keyring_loader::{KeyringLoader, ReloadCause},
     policy_hook::HookRunner,
+    spill_file::SpillFile,
     standby::{BlockingCall, run_with_standby},
     storage::Storage,
     worker_pools::WorkerPools,
@@ -116,6 +118,7 @@ async fn serve(
     let options = SignerOptions {
         stored_evidence_ids,
         stored_headers,
+        spill_store: Some(Arc::new(SpillFile::new(config.data_dir.clone()))),
         limits: config.limits,
         policy: config.policy.clone(),
         metrics: metrics.clone(),

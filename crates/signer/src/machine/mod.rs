@@ -8,8 +8,10 @@
 mod audit_buffer;
 mod audit_quota;
 mod envelope;
+mod equivocation;
 mod evidence_sync;
 mod grace_nonces;
+mod header_blocks;
 mod headers;
 mod hook_queue;
 mod job_tokens;
@@ -47,6 +49,7 @@ pub(crate) use self::headers::{MAX_HEADER_COUNT, MIN_HEADER_COUNT};
 use self::{
     audit_buffer::AuditBuffer,
     audit_quota::AuditQuota,
+    equivocation::HeaderJobs,
     evidence_sync::EvidenceSync,
     headers::HeaderHistory,
     hook_queue::HookQueue,
@@ -63,6 +66,7 @@ use self::{
     stored_bundles::StoredBundles,
 };
 pub use self::{
+    header_blocks::{SpillStore, StoredBytes},
     jobs::{Job, JobResult},
     stored_bundles::BundleOperation,
 };
@@ -140,6 +144,8 @@ pub struct SignerOptions {
     pub stored_evidence_ids: BTreeSet<Hash>,
     /// The headers that earlier processes saved last, each coordinator's oldest first.
     pub stored_headers: Vec<Signed<RoundHeader>>,
+    /// Takes the older headers of a long window, which otherwise stay in memory.
+    pub spill_store: Option<Arc<dyn SpillStore>>,
     /// The most jobs of rounds that run at once for each class. With 0, all rounds run inline.
     pub worker_count: usize,
 }
@@ -185,6 +191,7 @@ pub struct Signer {
     stored_bundles: StoredBundles,
     proof_queue: ProofQueue,
     headers: HeaderHistory,
+    header_jobs: HeaderJobs,
     bans: BTreeMap<PublicKey, Ban>,
     /// Descriptor hash and member index.
     exclusions: BTreeSet<(Hash, MemberIndex)>,
@@ -232,6 +239,7 @@ impl Signer {
             deferred_listings: BTreeMap::new(),
             proof_queue: ProofQueue::default(),
             headers: HeaderHistory::restore(&options.stored_headers),
+            header_jobs: HeaderJobs::new(options.spill_store),
             bans: BTreeMap::new(),
             exclusions: BTreeSet::new(),
             case_verdicts: RecentMap::new(RECENT_CASE_COUNT),
@@ -493,6 +501,7 @@ impl Signer {
         self.flush_deadline = None;
         self.actions.outputs.extend(self.job_tokens.take_proofs());
         self.report_headers();
+        self.spill_header_block();
         self.flush_audit_records();
     }
 

@@ -1,4 +1,4 @@
-//! The gateway side: observer duty, header reports, and exclusions and bans.
+//! The gateway side: observer duty, and exclusions and bans.
 //!
 //! The gateway is trusted for none of these. Each is verified against the signer's own manifest.
 
@@ -7,13 +7,13 @@ use frostproof_evidence::{
     verify_equivocation,
 };
 use frostproof_protocol::{
-    Accusation, Case, EquivocationProof, Evidence, ExclusionBundle, Group, Hash, PublicKey,
-    RoundHeader, Signed,
-    wire::{CaseAnswer, GatewayToSigner, MAX_HEADER_BATCH_SIZE, SignerToGateway},
+    Accusation, Case, EquivocationProof, Evidence, ExclusionBundle, Group, Hash, PublicKey, Signed,
+    wire::{CaseAnswer, GatewayToSigner, SignerToGateway},
 };
 
 use super::{
     Ban, FLUSH_DELAY, Output, Signer,
+    equivocation::Conflict,
     proof_checks::{BundleCheck, CaseCheck, Proof},
 };
 use crate::{Cause, Outgoing, audit::Event};
@@ -71,7 +71,7 @@ impl Signer {
 
     pub(super) fn handle_case(&mut self, case: &Case, check: CaseCheck) {
         let (case_id, answer) = (check.case_id, self.answer_case(case, check));
-        if let Some(leader) = self.get_leader() {
+        if let Some((answer, leader)) = answer.zip(self.get_leader()) {
             let message = Outgoing::Gateway(SignerToGateway::CaseAnswer { case_id, answer });
             self.send_message(leader, message, Some(Cause::Case(case)));
         }
@@ -83,56 +83,6 @@ impl Signer {
         {
             self.send_to_leader(SignerToGateway::FetchEvidence { evidence_ids });
         }
-    }
-
-    /// Without a leader, the headers stay unreported until one announces itself.
-    pub(super) fn report_headers(&mut self) {
-        if self.get_leader().is_some() {
-            for batch in self
-                .headers
-                .take_report(self.now.monotonic)
-                .chunks(MAX_HEADER_BATCH_SIZE)
-            {
-                self.send_to_leader(SignerToGateway::Headers(batch.to_vec()));
-            }
-            if self.headers.is_resending() {
-                self.flush_deadline = Some(self.now.monotonic + FLUSH_DELAY);
-            }
-        }
-    }
-
-    /// Stores a verified header. On a conflict, bans its coordinator here and reports the proof.
-    pub(super) fn record_header(
-        &mut self,
-        header: &Signed<RoundHeader>,
-    ) -> Option<EquivocationProof> {
-        // While the log is unavailable, the round is declined.
-        if self.is_audit_log_available && !self.headers.contains_round(&header.body.round_id) {
-            self.audit_buffer.record_header(*header);
-        }
-        let conflict = self.headers.insert(self.now.monotonic, header);
-        self.schedule_flush();
-        let proof = conflict?;
-        if !self
-            .bans
-            .contains_key(&header.body.round_id.coordinator_key)
-            && self.apply_ban(&proof, false)
-        {
-            self.send_to_leader(SignerToGateway::Equivocation(Box::new(proof.clone())));
-        }
-        Some(proof)
-    }
-
-    /// Records a verified header, and returns any known proof of an equivocation in its round.
-    pub(super) fn find_conflict(
-        &mut self,
-        header: &Signed<RoundHeader>,
-    ) -> Option<EquivocationProof> {
-        let round_id = header.body.round_id;
-        self.record_header(header).or_else(|| {
-            let ban = self.bans.get(&round_id.coordinator_key)?;
-            (ban.proof.first.body.round_id == round_id).then(|| ban.proof.clone())
-        })
     }
 
     fn resend_to_leader(&mut self) {
@@ -153,15 +103,18 @@ impl Signer {
         self.fetch_evidence();
     }
 
-    fn answer_case(&mut self, case: &Case, check: CaseCheck) -> CaseAnswer {
+    /// Returns `None` until a conflicting header has been read. The leader resends the case.
+    fn answer_case(&mut self, case: &Case, check: CaseCheck) -> Option<CaseAnswer> {
         if !check.is_header_valid {
-            return CaseAnswer::Abstain;
+            return Some(CaseAnswer::Abstain);
         }
         let case_id = check.case_id;
         self.convictions.insert(case_id, check.conviction.clone());
         // P6: a conflict in this round blames the coordinator and no member.
-        if let Some(proof) = self.find_conflict(&case.header) {
-            return CaseAnswer::Equivocation(Box::new(proof));
+        match self.find_conflict(&case.header) {
+            Some(Conflict::Proven(proof)) => return Some(CaseAnswer::Equivocation(proof)),
+            Some(Conflict::AwaitingRead) => return None,
+            None => {}
         }
         if self.case_verdicts.get(&case_id).is_none()
             && let Some(conviction) = check.conviction
@@ -170,7 +123,7 @@ impl Signer {
             self.case_verdicts.insert(case_id, accusation);
         }
         let accusation = self.case_verdicts.get(&case_id).cloned().flatten();
-        accusation.map_or(CaseAnswer::Abstain, CaseAnswer::Accuse)
+        Some(accusation.map_or(CaseAnswer::Abstain, CaseAnswer::Accuse))
     }
 
     fn accuse_member(
@@ -286,7 +239,7 @@ impl Signer {
         true
     }
 
-    fn apply_ban(&mut self, proof: &EquivocationProof, is_committed: bool) -> bool {
+    pub(super) fn apply_ban(&mut self, proof: &EquivocationProof, is_committed: bool) -> bool {
         let equivocation = match verify_equivocation(&self.keyring.manifest, proof) {
             Ok(equivocation) => equivocation,
             Err(error) => {

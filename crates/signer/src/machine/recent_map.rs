@@ -59,7 +59,7 @@ impl<K: Copy + Eq + Hash, V> RecentMap<K, V> {
             return false;
         }
         if self.entries.len() == self.max_entry_count {
-            self.evict_oldest_if(|_| true);
+            self.pop_oldest();
         }
         let sequence_number = self.evicted_count.wrapping_add(self.entries.len() as u32);
         self.sequence_numbers
@@ -76,11 +76,8 @@ impl<K: Copy + Eq + Hash, V> RecentMap<K, V> {
         true
     }
 
-    /// Returns whether an entry was evicted.
-    pub fn evict_oldest_if(&mut self, is_obsolete: impl Fn(&V) -> bool) -> bool {
-        let Some((key, _)) = self.entries.pop_front_if(|(_, value)| is_obsolete(value)) else {
-            return false;
-        };
+    pub fn pop_oldest(&mut self) -> Option<(K, V)> {
+        let (key, value) = self.entries.pop_front()?;
         (self.sequence_numbers)
             .find_entry(self.hasher.hash_one(key), |number| {
                 *number == self.evicted_count
@@ -95,7 +92,7 @@ impl<K: Copy + Eq + Hash, V> RecentMap<K, V> {
                 self.hasher.hash_one(self.entries[index].0)
             });
         }
-        true
+        Some((key, value))
     }
 
     pub fn get_nth_newest(&self, index: usize) -> Option<&(K, V)> {

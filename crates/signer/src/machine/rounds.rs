@@ -118,7 +118,7 @@ impl Signer {
         let (coordinator, descriptor_hash) =
             (round.get_coordinator(), round.request.descriptor_hash);
         let mut member_indexes = round.request.commitments.iter().map(|(index, _)| *index);
-        if self.bans.contains_key(&coordinator) {
+        if self.bans.contains_key(&coordinator) || self.header_jobs.has_conflict(&coordinator) {
             Err(DeclineReason::BannedCoordinator)
         } else if !self.evidence_sync.is_group_synced(&descriptor_hash) {
             Err(DeclineReason::NotReady)

@@ -2,6 +2,7 @@
 
 mod audit;
 mod bursts;
+mod header_window;
 mod hooks;
 mod isolation;
 mod leader_changes;

@@ -30,7 +30,7 @@ fn create_case(peers: &Peers, group_index: usize, accused: usize) -> Case {
     peers.create_case(&request, accused).unwrap()
 }
 
-fn create_conflicting_request(peers: &Peers, request: &SignRequest) -> SignRequest {
+pub fn create_conflicting_request(peers: &Peers, request: &SignRequest) -> SignRequest {
     let mut conflicting = request.clone();
     conflicting.request_id.0[0] ^= 1;
     peers.complete_request(&mut conflicting);
@@ -46,7 +46,7 @@ fn create_ban(peers: &Peers) -> Evidence {
     }))
 }
 
-fn submit_case(harness: &mut Harness, case: &Case) -> CaseAnswer {
+pub fn submit_case(harness: &mut Harness, case: &Case) -> CaseAnswer {
     harness.send_from_gateway(0, GatewayToSigner::Case(Box::new(case.clone())));
     match harness.gateway_messages.pop() {
         Some((_, SignerToGateway::CaseAnswer { case_id, answer })) => {
