@@ -29,6 +29,38 @@ const MAX_SMALL_COST: Cost = 2 * ROUND_COST;
 /// until the signer is busy, as the congestion window of BBR does.
 const POOL_GAIN: f32 = 1.5;
 
+/// The backfill rounds that may wait at a signer: a quantum for each of its two stages.
+const BACKFILL_QUEUE_ROUND_COUNT: usize = 256;
+/// A signer replies to a quantum at once, so a shorter interval would not show its rate.
+const MIN_RATE_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Limits the pending backfill to what keeps the signer busy. More would only fill its memory and the
+/// link. See `journal/signer-memory.md`.
+#[derive(Debug, Default)]
+struct BackfillWindow {
+    interval_start: Duration,
+    /// Since `interval_start`.
+    share_count: u32,
+    /// In shares per second, during the previous interval.
+    delivery_rate: f32,
+}
+
+impl BackfillWindow {
+    fn record_share(&mut self, now: Duration, round_trip: Duration) {
+        let interval = now.saturating_sub(self.interval_start);
+        if interval >= round_trip.max(MIN_RATE_INTERVAL) {
+            self.delivery_rate = self.share_count as f32 / interval.as_secs_f32();
+            (self.interval_start, self.share_count) = (now, 0);
+        }
+        self.share_count += 1;
+    }
+
+    fn compute_round_count(&self, round_trip: Duration) -> usize {
+        let rate = (POOL_GAIN * self.delivery_rate).max(SERVICE_TIME.as_secs_f32().recip());
+        BACKFILL_QUEUE_ROUND_COUNT + (rate * round_trip.as_secs_f32()) as usize
+    }
+}
+
 /// Returns the time that a signer is expected to need for `cost`.
 pub fn estimate_service_time(cost: Cost) -> Duration {
     Duration::from_nanos(SERVICE_TIME.as_nanos() as u64 * cost / ROUND_COST)
@@ -54,6 +86,7 @@ pub struct Link {
     pub is_upgraded: bool,
     /// In shares per second, as its latest share shows.
     delivery_rate: f32,
+    backfill_window: BackfillWindow,
     /// The round counters of the attempts that await this signer's reply.
     pending_rounds: BTreeSet<u64>,
     /// By class.
@@ -73,11 +106,19 @@ impl Link {
     }
 
     /// Returns whether the pool has a commitment for `class`. Each class may have one pending round, so
-    /// that none starves.
+    /// that none starves, and backfill at most its window.
     pub fn has_commitment(&self, class: TrafficClass) -> bool {
         let may_use_reserve =
             class == TrafficClass::Single || self.pending_costs[class as usize] == 0;
         self.pool.len() > if may_use_reserve { 0 } else { RESERVE_SIZE }
+            && (class != TrafficClass::Backfill
+                || ((self.pending_costs[class as usize] / ROUND_COST) as usize)
+                    < (self.backfill_window).compute_round_count(self.get_unloaded_latency()))
+    }
+
+    /// Returns the time of a round that waits for no backfill. It follows a path that has become longer.
+    fn get_unloaded_latency(&self) -> Duration {
+        (self.latency.reply.get_latency()).max(self.latency.get_round_trip())
     }
 
     /// Groups with a backlog leave half of the window to the others. Small packages overtake
@@ -128,6 +169,8 @@ impl Link {
     /// Records a share that took `latency`, behind `preceding_round_count` others.
     pub fn record_share(&mut self, now: Duration, latency: Duration, preceding_round_count: u32) {
         self.last_share_at = now;
+        let round_trip = self.get_unloaded_latency();
+        (self.backfill_window).record_share(now, round_trip);
         self.delivery_rate = preceding_round_count as f32 / latency.max(SERVICE_TIME).as_secs_f32();
     }
 
@@ -170,5 +213,35 @@ impl Link {
         self.pending_costs[class as usize] -= cost;
         self.end_transfer(round_counter, cost);
         assert_eq!(self.pending_rounds.is_empty(), self.pending_costs == [0; 3]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the backfill rounds that a link with a full pool takes, after shares at `rate`.
+    fn count_accepted_rounds(round_trip_ms: u64, rate: u32) -> u64 {
+        let (mut link, round_trip) = (Link::default(), Duration::from_millis(round_trip_ms));
+        (0..16).for_each(|_| link.latency.reply.record(round_trip));
+        link.pool.add_offer(vec![[[0; 32]; 2]; MAX_POOL_SIZE]);
+        for index in 0..rate {
+            link.record_share(Duration::from_secs(1) * index / rate, round_trip, 0);
+        }
+        let mut round_count = 0;
+        while link.has_commitment(TrafficClass::Backfill) {
+            link.pool.take_commitment();
+            link.add_round(round_count, TrafficClass::Backfill, ROUND_COST);
+            round_count += 1;
+        }
+        assert!(link.has_commitment(TrafficClass::Single));
+        round_count
+    }
+
+    #[test]
+    fn backfill_window_covers_the_shares_of_a_round_trip_and_a_short_queue() {
+        assert!((256..300).contains(&count_accepted_rounds(1, 10_000)));
+        assert!((1400..2500).contains(&count_accepted_rounds(140, 10_000)));
+        assert!((500..1000).contains(&count_accepted_rounds(140, 0)));
     }
 }

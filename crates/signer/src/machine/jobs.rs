@@ -12,6 +12,8 @@ pub(super) const SINGLE_QUANTUM_ROUND_COUNT: usize = 16;
 const RELEASE_QUANTUM_ROUND_COUNT: usize = 32;
 /// No live round waits for a worker's quantum of backfill, so it can be longer.
 const BACKFILL_QUANTUM_ROUND_COUNT: usize = 128;
+/// The state machine's thread does a fifth of the work of backfill, so further jobs would only take memory.
+const MAX_BACKFILL_JOB_COUNT: usize = 5;
 /// Without workers, a round waits for a quantum of other rounds before each of its stages.
 const NO_WORKER_QUANTUM_ROUND_COUNT: usize = 8;
 
@@ -129,7 +131,11 @@ impl Workers {
         } else if is_short || self.max_job_count == 0 {
             Some(Placement::Inline)
         } else {
-            (job_count < self.max_job_count && !is_accumulating).then_some(Placement::Worker)
+            let max_job_count = match class {
+                TrafficClass::Backfill => self.max_job_count.min(MAX_BACKFILL_JOB_COUNT),
+                _ => self.max_job_count,
+            };
+            (job_count < max_job_count && !is_accumulating).then_some(Placement::Worker)
         }
     }
 
