@@ -282,10 +282,25 @@ def test_batch_polls_large_requests_concurrently(start_server):
 def test_upload_leaves_a_silent_gateway_after_the_hedges_are_spent(start_server, monkeypatch):
     monkeypatch.setattr("frostproof._health._INITIAL_HEDGE_COUNT", 0)
     server = start_server(create_signed_response(GROUP_KEY.sign(LARGE_REQUEST.statement.payload)))
-    server.readiness_status = 200
+    # The upload would start at a gateway that is ready from the start.
+    server.first_probe_statuses, server.readiness_status = iter([503]), 200
     with socket.create_server(("127.0.0.1", 0)) as listener:
         silent_server = SimpleNamespace(server_port=listener.getsockname()[1])
         sign_request(silent_server, server, request=LARGE_REQUEST, response_timeout_seconds=2)
+
+
+def test_upload_of_a_new_client_goes_only_to_the_first_gateway_that_is_ready(start_server):
+    response = create_signed_response(GROUP_KEY.sign(LARGE_REQUEST.statement.payload))
+    servers = [start_server(response, server_class=ThreadingHTTPServer) for _ in range(3)]
+    is_finished = threading.Event()
+    for server in servers[:2]:
+        server.first_probe_statuses = iter(is_finished.wait, True)
+    servers[2].readiness_status = 200
+    try:
+        sign_request(*servers, request=LARGE_REQUEST)
+    finally:
+        is_finished.set()
+    assert [len(server.calls) for server in servers] == [0, 0, 1]
 
 
 def test_call_leaves_a_lost_gateway_for_one_that_has_no_leader_yet(start_server):
@@ -401,12 +416,17 @@ def test_lost_probe_causes_no_hedge_of_an_upload(start_server):
     server.readiness_status, server.read_delay_seconds = 200, 4
 
     def fail_probes_briefly():
-        yield from [200] * 3
+        yield 200
+        has_upload_started.set()
+        yield from [200] * 2
         other_server.readiness_status, ends_at = 200, time.monotonic() + 2.5
         while time.monotonic() < ends_at:
             yield 503
 
+    # The first answer selects the upload's gateway.
+    has_upload_started = threading.Event()
     server.first_probe_statuses = fail_probes_briefly()
+    other_server.first_probe_statuses = iter(has_upload_started.wait, True)
     sign_request(server, other_server, request=request)
     assert not other_server.calls
 

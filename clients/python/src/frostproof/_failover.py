@@ -89,6 +89,11 @@ class Execution(Generic[ResultT]):
 
     def wait_for_attempt(self, deadline: float) -> tuple[int, ResultT | Exception] | None:
         """Return the gateway and the result of the next attempt to end, or `None` at `deadline`."""
+        if not self._threads and self._profile.body_bytes > _MAX_QUICKLY_HEDGED_BYTES:
+            # A large body takes many round trips, and is not repeated at a nearer gateway.
+            self._health.probe_gateways(range(len(self._slots)), _RANK_REFRESH_INTERVAL_SECONDS)
+            remaining_seconds = deadline - time.monotonic()
+            self._health.wait_for_first_probes(min(remaining_seconds, threading.TIMEOUT_MAX))
         while (now := time.monotonic()) < deadline:
             next_probe_at = math.inf if self._is_stopped else self._check_failed_gateways(now)
             if self._uploaded_at:

@@ -65,6 +65,7 @@ class Health:
         self._gateways = [_Gateway() for _ in range(gateway_count)]
         self._probe = probe
         self._lock = threading.RLock()
+        self._probe_ended = threading.Condition(self._lock)
         self._hedge_credit = _INITIAL_HEDGE_COUNT * _CALLS_PER_HEDGE
         self._throttled_until = -math.inf
 
@@ -264,6 +265,21 @@ class Health:
                 if gateway.is_probe_in_flight:
                     gateway.silent_since = min(gateway.silent_since, now)
 
+    def wait_for_first_probes(self, timeout_seconds: float) -> None:
+        """Wait until some gateway has been heard. The first that is ready is the nearest.
+
+        If half have answered otherwise, an election is likely, and the rest may be lost.
+        """
+
+        def has_answers() -> bool:
+            probe_count = sum(gateway.is_probe_in_flight for gateway in self._gateways)
+            return 2 * probe_count <= len(self._gateways) or any(
+                math.isfinite(gateway.heard_at) for gateway in self._gateways
+            )
+
+        with self._lock:
+            self._probe_ended.wait_for(has_answers, timeout_seconds)
+
     def _run_probe(self, index: int) -> None:
         outcome = self._probe(index)
         with self._lock:
@@ -277,3 +293,4 @@ class Health:
             is_far = outcome.leader_round_trip_seconds > _MIN_DETOUR_SECONDS
             gateway.far_since = min(gateway.far_since, time.monotonic()) if is_far else math.inf
             gateway.last_probe = outcome
+            self._probe_ended.notify_all()

@@ -177,6 +177,14 @@ impl Health {
         self.select_gateway(candidates.into_iter(), now)
     }
 
+    /// The first gateway that reports that it is ready is the nearest. If half have answered
+    /// otherwise, an election is likely, and the rest may be lost.
+    pub fn is_awaiting_first_probes(&self) -> bool {
+        let probed = (self.gateways.iter()).filter(|gateway| gateway.is_probe_in_flight);
+        2 * probed.count() > self.gateways.len()
+            && (self.gateways.iter()).all(|gateway| gateway.heard_at.is_none())
+    }
+
     pub fn has_working_gateway(&self, now: Instant) -> bool {
         (0..self.gateways.len())
             .any(|index| !self.is_down(index, now) && !self.is_penalized(index, now))

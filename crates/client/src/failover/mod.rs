@@ -19,7 +19,10 @@ use std::{
 
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use reqwest::RequestBuilder;
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep_until},
+};
 
 use health::Health;
 pub use probe::{ProbeOutcome, send_probe};
@@ -85,6 +88,7 @@ pub struct Failover {
     gateway_count: usize,
     response_timeout: Duration,
     probe: Box<Probe>,
+    probe_ended: Arc<Notify>,
     hedge_count: AtomicU64,
 }
 
@@ -124,6 +128,7 @@ impl Failover {
             gateway_count,
             response_timeout: response_timeout.min(MAX_TIMEOUT),
             probe: Box::new(probe),
+            probe_ended: Arc::default(),
             hedge_count: AtomicU64::new(0),
         }
     }
@@ -196,6 +201,9 @@ impl Failover {
         }
         lock_health(&self.health).earn_hedge_credit();
         self.probe_gateways(0..self.gateway_count, RANK_REFRESH_INTERVAL);
+        if profile.body_bytes > MAX_QUICKLY_HEDGED_BYTES {
+            self.wait_for_first_probes().await;
+        }
         let mut attempts = FuturesUnordered::new();
         loop {
             let now = Instant::now();
@@ -239,6 +247,17 @@ impl Failover {
         }
     }
 
+    /// A large body takes many round trips, and is not repeated at a nearer gateway.
+    async fn wait_for_first_probes(&self) {
+        loop {
+            let probe_ended = self.probe_ended.notified();
+            if !lock_health(&self.health).is_awaiting_first_probes() {
+                return;
+            }
+            probe_ended.await;
+        }
+    }
+
     fn probe_gateways(&self, indexes: impl IntoIterator<Item = usize>, min_interval: Duration) {
         if self.gateway_count < 2 {
             return;
@@ -249,9 +268,11 @@ impl Failover {
         drop(health);
         for index in due_indexes {
             let (health, probe) = (self.health.clone(), (self.probe)(index));
+            let probe_ended = self.probe_ended.clone();
             // The guard also ends a probe whose runtime shuts down.
             let mut outcome = scopeguard::guard(ProbeOutcome::Unready, move |outcome| {
                 lock_health(&health).finish_probe(index, outcome, Instant::now());
+                probe_ended.notify_waiters();
             });
             tokio::spawn(async move { *outcome = probe.await });
         }

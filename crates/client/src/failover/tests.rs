@@ -141,6 +141,36 @@ async fn new_client_leaves_a_gateway_that_never_answers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn large_call_of_a_new_client_goes_only_to_the_nearest_gateway_that_answers() {
+    let ready = ProbeOutcome::Ready {
+        leader_round_trip: Duration::ZERO,
+        gateway_id: None,
+    };
+    for (outcome, expected_time_ms) in [(ready, 60), (ProbeOutcome::Unready, 90)] {
+        let failover = Failover::new(3, DEFAULT_RESPONSE_TIMEOUT, move |index| {
+            let (delay_ms, outcome) =
+                [(3000, ProbeOutcome::TimedOut), (90, outcome), (60, outcome)][index];
+            (sleep(Duration::from_millis(delay_ms)).map(move |()| outcome)).boxed()
+        });
+        let profile = CallProfile {
+            body_bytes: MAX_QUICKLY_HEDGED_BYTES + 1,
+            ..SUBMISSION
+        };
+        let (started_at, attempts) = (Instant::now(), Mutex::new(Vec::new()));
+        let send = |index, _| {
+            (attempts.lock().unwrap()).push((index, started_at.elapsed().as_millis()));
+            sleep(SIGNING_TIME).map(AttemptOutcome::Final)
+        };
+        failover.execute(profile, send).await;
+        let expected_index = if outcome == ready { 2 } else { 1 };
+        assert_eq!(
+            attempts.into_inner().unwrap(),
+            [(expected_index, expected_time_ms)]
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn new_client_that_starts_during_an_election_leaves_the_lost_leader() {
     let cluster = Cluster::new();
     cluster.set_states(0..1, State::Silent);
