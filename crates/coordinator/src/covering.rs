@@ -122,7 +122,12 @@ pub fn select_extra_set(
     common_mask: u64,
     min_gain: Duration,
 ) -> Option<u64> {
-    let idle_mask = candidates.build_mask(Candidate::is_idle);
+    // A retry would take a timeout and the best spare member. A set must save half of that timeout.
+    let (best_set, spare_members) = candidates.members.split_at_checked(candidates.threshold)?;
+    let retry_members = best_set.iter().chain(spare_members.first());
+    let max_latency = retry_members.map(|item| item.latency).max()?
+        + best_set.iter().map(|item| item.timeout).max()? / 2;
+    let idle_mask = candidates.build_mask(|item| item.is_idle() && item.latency <= max_latency);
     (candidates.members).sort_by_key(|candidate| candidate.expected_stall_delay);
     let mask = candidates.fill_set([idle_mask & !common_mask, idle_mask & common_mask])?;
     let omitted_mask = common_mask & !mask;

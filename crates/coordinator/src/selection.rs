@@ -43,7 +43,7 @@ pub struct Candidate {
     pub member: MemberIndex,
     pub rank: Rank,
     pub round_trip: Duration,
-    /// The median of its latest replies.
+    /// The expected time until its share.
     pub latency: Duration,
     /// For a package that is not queued behind others.
     pub timeout: Duration,
@@ -117,7 +117,7 @@ impl Candidates {
                 return None;
             }
             let (latency, timeout) = (
-                link.latency.reply.get_latency(),
+                link.latency.get_latency(),
                 link.latency.reply.get_timeout(margin),
             );
             // Members rotate unless their latencies differ by more than noise. One that has just
@@ -153,7 +153,7 @@ impl Candidates {
                 queue_time,
                 silence_class,
                 expected_stall_delay,
-                cost: latency + queue_cost + (timeout - latency).mul_f32(fraction),
+                cost: latency + queue_cost + timeout.saturating_sub(latency).mul_f32(fraction),
                 has_capacity,
             })
         };

@@ -1,6 +1,9 @@
 //! Decides from a peer's heartbeats whether it has failed (`journal/failure-detection.md`).
 
-use std::{ops::RangeInclusive, time::Duration};
+use std::{
+    ops::{RangeInclusive, Sub},
+    time::Duration,
+};
 
 use crate::MAX_ROUND_TRIP;
 
@@ -20,6 +23,14 @@ pub struct ObserverClock {
 /// A reading of an [`ObserverClock`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ObservedTime(Duration);
+
+impl Sub for ObservedTime {
+    type Output = Duration;
+
+    fn sub(self, earlier: Self) -> Duration {
+        self.0.saturating_sub(earlier.0)
+    }
+}
 
 impl ObserverClock {
     /// The clock stops `max_step` after each `advance`.
@@ -91,7 +102,7 @@ impl FailureDetector {
     }
 
     pub fn get_silence(&self, now: ObservedTime) -> Duration {
-        now.0.saturating_sub(self.heard_at.0)
+        now - self.heard_at
     }
 
     pub fn is_suspected(&self, now: ObservedTime) -> bool {

@@ -17,3 +17,5 @@ pub const MAX_ELECTION_TIME: Duration = MAX_ROUND_TRIP.saturating_mul(3);
 /// For the answer of a signer or a coordinator, with a third to spare.
 pub const PING_TIMEOUT: Duration =
     Duration::from_millis(MAX_MEMBER_ROUND_TRIP.as_millis() as u64 * 4 / 3);
+/// A gateway pings each coordinator again this long after its last ping, or at the pong if that is later.
+pub const COORDINATOR_PING_INTERVAL: Duration = Duration::from_millis(50);

@@ -144,12 +144,12 @@ impl Attempt {
         )
     }
 
-    /// A package of a release is allowed the time for a long queue, so a paused member would delay the
-    /// release by as much. Once `member` leaves only a few others pending, these get as much time beyond
+    /// A package of a release or of a new leader's backlog is allowed the time for a long queue, so a paused
+    /// member would delay it by as much. Once `member` leaves only a few others pending, these get as much time beyond
     /// their latencies as it has needed.
     pub fn shorten_timeouts(&mut self, now: Duration, member: MemberIndex) {
         let other_mask = self.pending_mask & !(1 << member);
-        if self.class != TrafficClass::Release
+        if self.class == TrafficClass::Backfill
             || self.cost > LARGE_PACKAGE_COST
             || other_mask.count_ones() as usize >= MAX_SET_COUNT
         {

@@ -151,7 +151,8 @@ impl Coordinator {
             metrics,
             ..
         } = self;
-        if self.gateway_watch.take_silence(now) {
+        if self.gateway_watch.take_overdue_ping(now) {
+            tracing::info!("a gateway's ping is overdue; pinging all signers");
             signers.ping_all(now);
         }
         let is_warm = self.warm_up.check_is_over(now, &self.manifest, signers);

@@ -16,6 +16,9 @@ pub struct Latency {
     min_round_trip: Option<Duration>,
     /// From the shares of single requests. Pings count too, so that a member that was slow is selected and measured again.
     pub reply: LatencyEstimator,
+    /// The last pong, if it missed the timeout and no share has been on time since. The median needs
+    /// five samples to follow a path that has degraded, and each would cost an attempt.
+    late_round_trip: Option<Duration>,
     /// For display, since fast pongs can outnumber late shares in `reply`.
     pub last_share_time: Duration,
     /// By class.
@@ -25,7 +28,21 @@ pub struct Latency {
     ping_interval: Duration,
 }
 
+pub enum Pong {
+    OnTime {
+        queueing_delay: Duration,
+    },
+    /// The last one was on time. Only another ping tells a stall from a longer path.
+    FirstLate,
+    Late,
+}
+
 impl Latency {
+    /// Returns the expected time until a share.
+    pub fn get_latency(&self) -> Duration {
+        (self.reply.get_latency()).max(self.late_round_trip.unwrap_or_default())
+    }
+
     pub fn get_round_trip(&self) -> Duration {
         self.min_round_trip.unwrap_or_default()
     }
@@ -48,10 +65,11 @@ impl Latency {
             return None;
         }
         *next_sample_at = now + MIN_SAMPLE_INTERVAL;
-        Some(match is_single {
-            true => self.record_sample(sample, queue_time),
-            false => sample.saturating_sub(self.get_round_trip() + queue_time),
-        })
+        if !is_single {
+            return Some(sample.saturating_sub(self.get_round_trip() + queue_time));
+        }
+        (self.late_round_trip).take_if(|_| sample <= self.reply.get_timeout(Duration::ZERO));
+        Some(self.record_sample(sample, queue_time))
     }
 
     pub fn get_ping_interval(&self) -> Duration {
@@ -73,12 +91,23 @@ impl Latency {
         (now.as_nanos() as u64, self.ping_interval)
     }
 
-    /// One pong answers all pending pings. Returns its delay beyond the round trip, if any is pending.
-    pub fn record_pong(&mut self, now: Duration, token: u64) -> Option<Duration> {
+    /// One pong answers all pending pings. Returns `None` if there are none.
+    pub fn record_pong(&mut self, now: Duration, token: u64, margin: Duration) -> Option<Pong> {
         let sent_at = Duration::from_nanos(token);
         self.pending_pings
             .take_if(|times| times.contains(&sent_at))?;
-        Some(self.record_sample(now - sent_at, Duration::ZERO))
+        let sample = now - sent_at;
+        let is_late = self.reply.has_samples() && sample > self.reply.get_timeout(margin);
+        let previous = std::mem::replace(&mut self.late_round_trip, is_late.then_some(sample));
+        // A late pong is no sample. So one pong shows the path's recovery too, and those of a degraded
+        // region, which arrive in a row, do not lengthen the timeouts of all signers.
+        Some(match (is_late, previous) {
+            (false, _) => Pong::OnTime {
+                queueing_delay: self.record_sample(sample, Duration::ZERO),
+            },
+            (true, None) => Pong::FirstLate,
+            (true, Some(_)) => Pong::Late,
+        })
     }
 
     fn record_sample(&mut self, sample: Duration, queue_time: Duration) -> Duration {

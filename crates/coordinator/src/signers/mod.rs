@@ -24,7 +24,8 @@ use frostproof_protocol::{
 use rand::{RngExt, rngs::StdRng};
 
 use self::{
-    link::Link, queueing_delay::QueueingDelay, reachability::Reachability, stall_risk::StallRisk,
+    latency::Pong, link::Link, queueing_delay::QueueingDelay, reachability::Reachability,
+    stall_risk::StallRisk,
 };
 pub use self::{
     link::{SERVICE_TIME, estimate_service_time},
@@ -204,9 +205,20 @@ impl Signers {
 
     /// Returns whether a ping was pending.
     pub fn handle_pong(&mut self, now: Duration, index: usize, token: u64) -> bool {
-        (self[index].get_link_mut().latency.record_pong(now, token))
-            .map(|delay| self.queueing_delays[TrafficClass::Single as usize].record(delay))
-            .is_some()
+        let margin = self.get_timeout_margin(TrafficClass::Single);
+        let latency = &mut self.signers[index].get_link_mut().latency;
+        match latency.record_pong(now, token, margin) {
+            None => return false,
+            Some(Pong::OnTime { queueing_delay }) => {
+                self.queueing_delays[TrafficClass::Single as usize].record(queueing_delay);
+            }
+            Some(Pong::FirstLate) => {
+                latency.reset_ping_interval();
+                self.send_ping(now, index);
+            }
+            Some(Pong::Late) => {}
+        }
+        true
     }
 
     pub fn record_late_share(&mut self, now: Duration, index: usize) {
@@ -434,9 +446,9 @@ impl Signers {
     /// Returns the signers that miss their timeouts, or whose latency is an outlier.
     pub fn list_slow_signers(&self) -> Vec<SlowSigner> {
         let latencies = self.signers.iter().filter_map(|signer| {
-            let estimator = &signer.get_ready_link()?.latency.reply;
-            (estimator.has_samples() && !signer.is_cheater)
-                .then(|| (signer, estimator.get_latency()))
+            let latency = &signer.get_ready_link()?.latency;
+            (latency.reply.has_samples() && !signer.is_cheater)
+                .then(|| (signer, latency.get_latency()))
         });
         let threshold =
             compute_outlier_threshold(latencies.clone().map(|entry| entry.1), WIDE_AREA_ROUND_TRIP);

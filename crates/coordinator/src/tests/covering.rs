@@ -179,15 +179,12 @@ fn release_gets_few_extra_sets() {
 fn hidden_cheater_is_in_at_most_three_attempts_of_a_request() {
     let mut network = Network::new(SchedulingConfig::default());
     network.set_round_trip(0..9, ms(200));
-    network.set_round_trip(9..15, ms(400));
+    network.set_round_trip(9..15, ms(600));
+    network.set_round_trip(10..14, ms(400));
     network.start();
-    network.set_round_trip(9..15, ms(1));
+    network.set_round_trip(10..14, ms(1));
     network.set_behavior(10..14, Behavior::Decline);
     network.set_behavior(0..1, Behavior::InvalidShare);
-    for signer_index in [9, 14] {
-        network.signers[signer_index].round_trip = ms(800);
-        network.connect_signer(signer_index);
-    }
     assert!(network.sign_request().attempt_count > 3);
     let attempts = network.list_attempts().into_iter();
     assert_eq!(

@@ -400,3 +400,51 @@ fn idle_coordinator_learns_of_the_signers_that_are_lost_with_a_gateway() {
     network.wait_until_signed();
     assert_eq!(network.list_attempts().len(), 20);
 }
+
+#[test]
+fn idle_coordinator_avoids_the_signers_of_a_degraded_region_until_they_recover() {
+    let mut network =
+        Network::with_groups(SchedulingConfig::default(), 1, 600, Cryptography::Modelled);
+    let members = &network.get_group(0).clone().descriptor.members;
+    // The region has the group's first three members, and the signers outside the group.
+    let set_region_round_trip = |network: &mut Network, round_trip| {
+        for index in 0..network.signers.len() {
+            let key = network.get_signer_key(index);
+            if members[3..].iter().all(|member| member.operator_key != key) {
+                network.set_round_trip(index..index + 1, round_trip);
+            }
+        }
+    };
+    set_region_round_trip(&mut network, ms(60));
+    network.start();
+    network.run_for(ms(60_000));
+    // The first gateway is in that region.
+    for time_ms in (0..2000).step_by(10) {
+        if time_ms == 1000 {
+            set_region_round_trip(&mut network, ms(260));
+        }
+        let is_first_due = match time_ms {
+            ..1000 => time_ms % 60 == 0,
+            _ => time_ms % 260 == 70,
+        };
+        for (gateway_index, is_due) in [is_first_due, time_ms % 50 == 0].into_iter().enumerate() {
+            if is_due {
+                let ping = GatewayToCoordinator::Ping {
+                    sent_at_us: time_ms,
+                };
+                let input = Input::Gateway(network.get_gateway_key(gateway_index), ping);
+                network.deliver_input(0, input);
+            }
+        }
+        network.run_for(ms(10));
+    }
+    network.sign_request();
+    let attempts = network.list_attempts();
+    assert_eq!(attempts.len(), 3, "the spare members form extra sets");
+    assert!(attempts.iter().all(|(_, mask, _)| mask & 0b111 == 0));
+
+    set_region_round_trip(&mut network, ms(60));
+    network.run_for(ms(2000));
+    network.sign_request();
+    assert_eq!(network.list_attempts()[3].1 & 0b111, 0b111);
+}

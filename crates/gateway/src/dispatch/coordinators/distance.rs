@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use frostproof_flow::PING_TIMEOUT;
+use frostproof_flow::{COORDINATOR_PING_INTERVAL, PING_TIMEOUT};
 
-const PING_INTERVAL: Duration = Duration::from_millis(50);
 /// Their minimum has little queueing, and follows a degraded link within this many round trips.
 const SAMPLE_COUNT: usize = 4;
 
@@ -31,7 +30,7 @@ impl Distance {
         if let Some(sent_at) = self.unanswered_ping_at.take_if(is_answered) {
             self.samples.rotate_right(1);
             self.samples[0] = Some((now - sent_at, signing_time));
-            self.next_ping_at = sent_at + PING_INTERVAL;
+            self.next_ping_at = sent_at + COORDINATOR_PING_INTERVAL;
         }
     }
 
