@@ -25,6 +25,7 @@ impl Dispatcher {
         let live_timeout = (HEARTBEAT_INTERVAL * interval_count as u32).min(MAX_SILENCE_TIMEOUT);
         let backfill_timeout = MAX_SILENCE_TIMEOUT * u32::from(backfill_count > 0);
         let timeouts = [live_timeout, live_timeout, backfill_timeout];
+        self.coordinators.adoption_timeouts = timeouts;
         for (class, timeout) in TrafficClass::ALL.into_iter().zip(timeouts) {
             if !timeout.is_zero() {
                 (self.timers).set(Timer::Adoption(class), context.now.monotonic + timeout);
@@ -163,9 +164,12 @@ impl Dispatcher {
     }
 
     pub(super) fn is_awaiting_retained(&self, class: TrafficClass) -> bool {
-        (self.coordinators.iter_responsive())
-            .any(|(_, state)| state.has_sent_status && state.may_report_retained)
-            && self.timers.contains(&Timer::Adoption(class))
+        let timeout = self.coordinators.adoption_timeouts[class as usize];
+        self.timers.contains(&Timer::Adoption(class))
+            && self.coordinators.iter_responsive().any(|(_, state)| {
+                let can_answer_in_time = state.distance.get_round_trip() < Some(timeout);
+                state.has_sent_status && state.may_report_retained && can_answer_in_time
+            })
     }
 
     /// Returns the least silence after which the leader lacks a coordinator. Call it once per comparison.

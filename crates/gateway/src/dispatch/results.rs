@@ -185,7 +185,8 @@ impl Dispatcher {
         self.coordinators.record_latency(index, latency)
             || (self.groups).is_outlier(
                 group_index,
-                self.coordinators.subtract_distance(index, latency),
+                (self.coordinators.subtract_distance(index, latency))
+                    .saturating_sub(self.coordinators.compute_detour(index)),
             )
     }
 

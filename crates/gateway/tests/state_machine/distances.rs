@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// The first coordinator's link has a round trip of 60 ms, and the second's of 1 ms.
-fn create_leader(signing_times_ms: [u32; 2]) -> Harness {
+fn create_standby(signing_times_ms: [u32; 2]) -> Harness {
     let mut harness = Harness::new();
     harness.start_standby();
     harness.gateway.ping_coordinators(harness.get_now());
@@ -29,6 +29,11 @@ fn create_leader(signing_times_ms: [u32; 2]) -> Harness {
         };
         harness.send_as_coordinator(key, pong);
     }
+    harness
+}
+
+fn create_leader(signing_times_ms: [u32; 2]) -> Harness {
+    let mut harness = create_standby(signing_times_ms);
     harness.start_term();
     harness
 }
@@ -104,4 +109,35 @@ fn distant_coordinator_that_returns_is_rated_by_its_stated_delay() {
         harness.submit_request(group, "backfill", NO_DEADLINE);
     }
     assert!((harness.batch_sizes).contains(&(distant_key, TrafficClass::Backfill, 1)));
+}
+
+#[test]
+fn results_that_are_late_by_less_than_the_detour_demote_no_coordinator() {
+    let mut harness = create_leader([80, 80]);
+    count_slow_requests(&mut harness, 100, [140, 81], 150);
+    let slow_counts = count_slow_requests(&mut harness, 100, [140, 125], 130);
+    assert_eq!(slow_counts, [0; 4]);
+    assert_eq!(harness.metrics.coordinator_demotions.get(), 0);
+}
+
+#[test]
+fn new_leader_awaits_no_retained_requests_that_would_arrive_after_its_timeout() {
+    let mut harness = create_standby([80, 80]);
+    for coordinator in harness.coordinators {
+        let status = CoordinatorToGateway::Status {
+            ready_signer_count: 15,
+            credit: Credit {
+                request_count: 1024,
+                size_bytes: 64 << 20,
+            },
+        };
+        harness.send_as_coordinator(coordinator, status);
+    }
+    harness.commit_request("group-1", "a", NO_DEADLINE);
+    harness.start_term();
+    assert!(harness.dispatches.is_empty());
+    let request_ids = Vec::new();
+    let near = harness.coordinators[1];
+    harness.send_as_coordinator(near, CoordinatorToGateway::Retained { request_ids });
+    assert_eq!(harness.dispatches.len(), 1);
 }

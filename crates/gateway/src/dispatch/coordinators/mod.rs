@@ -51,6 +51,8 @@ pub(super) struct Coordinators {
     max_signing_delay: Duration,
     dispatch_count: u64,
     pub term_started_at: Duration,
+    /// By class: how long after that the leader waits for `Retained`.
+    pub adoption_timeouts: [Duration; 3],
     /// Whether any coordinator was heard since the leader last compared the gateways' reachability.
     pub has_new_message: bool,
 }
@@ -336,6 +338,17 @@ impl Coordinators {
             .get_signing_delay()
             .zip(self.get_min_signing_delay());
         latency.saturating_sub(delays.map_or(Duration::ZERO, |(own, min)| own.saturating_sub(min)))
+    }
+
+    /// Returns what a request would lose by going to the nearest other coordinator. A result that is
+    /// late by less is no reason to send requests there.
+    pub(super) fn compute_detour(&self, index: CoordinatorIndex) -> Duration {
+        let others = (self.iter_responsive())
+            .filter(|(other_index, state)| *other_index != index && state.is_preferred());
+        let other_delays = others.map(|(_, state)| state.distance.get_signing_delay());
+        (other_delays.min().flatten())
+            .zip(self[index].distance.get_signing_delay())
+            .map_or(Duration::ZERO, |(other, own)| other.saturating_sub(own))
     }
 
     /// Returns whether `latency` and the coordinator's median both clearly exceed what is expected
