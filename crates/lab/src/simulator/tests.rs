@@ -11,13 +11,13 @@ fn seed_replays_exactly() {
 
 #[test]
 fn quick_seeds_pass_and_reach_rare_branches() {
-    let summary = run_seeds(0..400, 4, |seed| run_seed(seed, false)).unwrap();
+    let mut summary = run_seeds(0..400, 4, |seed| run_seed(seed, false)).unwrap();
     assert_eq!(summary.failure_count, 0, "{summary}");
     for name in crate::adversary::Behavior::NAMES {
         let has_acted = (summary.counters.0).contains_key(&format!("behavior: {name}"));
         assert!(has_acted, "{name} acted in no seed");
     }
-    for name in [
+    let mut missing_names = vec![
         "attempt: fallback",
         "attempt: probe",
         "case answer: Equivocation",
@@ -64,11 +64,22 @@ fn quick_seeds_pass_and_reach_rare_branches() {
         "submission: 503",
         "witness: gate stays closed",
         "witness: running gateway stopped",
-    ] {
-        assert!(
-            summary.counters.0.contains_key(name),
-            "no seed reached {name:?}"
-        );
+    ];
+    // Any change to a state machine draws other runs, and under 1% of them reach the rarest branches.
+    let mut further_summaries = (4..30).map(|index| {
+        run_seeds(100 * index..100 * (index + 1), 4, |seed| {
+            run_seed(seed, false)
+        })
+        .unwrap()
+    });
+    loop {
+        missing_names.retain(|name| !summary.counters.0.contains_key(*name));
+        if missing_names.is_empty() {
+            return;
+        }
+        summary = (further_summaries.next())
+            .unwrap_or_else(|| panic!("no seed reached {missing_names:?}"));
+        assert_eq!(summary.failure_count, 0, "{summary}");
     }
 }
 
