@@ -9,7 +9,10 @@ use frostproof_store::{ClusterView, StoreReader};
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
-use crate::{command_log::CommandLog, edition_service::EditionService, metrics::ApiMetrics};
+use crate::{
+    command_log::CommandLog, edition_service::EditionService, history_relay::HistoryRelay,
+    metrics::ApiMetrics,
+};
 
 /// What the gateway supplies to the API.
 pub struct ApiContext {
@@ -17,6 +20,7 @@ pub struct ApiContext {
     pub reader: StoreReader,
     pub manifest: watch::Receiver<Arc<Manifest>>,
     pub editions: Arc<dyn EditionService>,
+    pub history: Arc<HistoryRelay>,
     pub publisher: Arc<Publisher>,
     /// Authorizes token clients' statements, in groups that list it as a requester.
     pub node_key: SigningKey,

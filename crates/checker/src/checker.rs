@@ -74,10 +74,12 @@ pub enum Role {
     Accuser,
     Coordinator,
     Group,
+    /// A member that has signed a list of its statements.
+    Reporter,
 }
 
 impl KeyHolder {
-    fn new(role: Role, name: &Name, key: PublicKey) -> Self {
+    pub(crate) fn new(role: Role, name: &Name, key: PublicKey) -> Self {
         Self {
             role,
             name: name.clone(),
@@ -93,7 +95,7 @@ type CachedValidation = OnceLock<frostproof_provision::Result<()>>;
 /// Validates a manifest entry when a bundle first relies on it, so one bundle costs the same
 /// curve arithmetic with any manifest size.
 pub struct Checker<'a> {
-    manifest: &'a Manifest,
+    pub(crate) manifest: &'a Manifest,
     group_validations: HashMap<Hash, CachedValidation>,
     signer_validations: HashMap<PublicKey, CachedValidation>,
 }
@@ -167,7 +169,7 @@ impl<'a> Checker<'a> {
         Ok(signer)
     }
 
-    fn check_enrollment(
+    pub(crate) fn check_enrollment(
         &self,
         group: &Group,
         member_index: MemberIndex,

@@ -8,11 +8,11 @@ use std::{
 };
 
 use clap::Parser;
-use frostproof_protocol::ManifestDocument;
+use frostproof_protocol::{Hash, ManifestDocument};
 use frostproof_provision::{map_in_parallel, read_manifest};
 use serde::Serialize;
 
-use crate::{BundleReport, Checker, Outcome, escape_control_characters};
+use crate::{BundleReport, Checker, HistoryDirectory, Outcome, escape_control_characters};
 
 const REPORT_VERSION: u32 = 1;
 const MIN_BUNDLES_PER_THREAD: usize = 4;
@@ -22,7 +22,7 @@ const MIN_BUNDLES_PER_THREAD: usize = 4;
 #[command(
     name = "frostproof-check",
     version,
-    after_help = "Exit status: 0 all bundles are proven, 1 a bundle is not proven, 2 unreadable or missing input or bad usage."
+    after_help = "Exit status: 0 all is proven, 1 a bundle or the history is not proven, 2 unreadable or missing input or bad usage."
 )]
 struct Arguments {
     /// The manifest, or an extract with its enrollments
@@ -32,8 +32,14 @@ struct Arguments {
     #[arg(long)]
     json: bool,
     /// Bundle files
-    #[arg(value_name = "BUNDLE", required = true)]
+    #[arg(value_name = "BUNDLE", required_unless_present = "history")]
     bundles: Vec<PathBuf>,
+    /// Check a group's history instead, from the directory of `frostproof history export`
+    #[arg(long, value_name = "DIRECTORY", conflicts_with = "bundles")]
+    history: Option<PathBuf>,
+    /// The nonce that you chose for that export [default: the directory's, which proves no date]
+    #[arg(long, value_name = "HEX", conflicts_with = "bundles")]
+    nonce: Option<Hash>,
 }
 
 #[derive(Serialize)]
@@ -46,7 +52,7 @@ struct JsonReport<'a> {
 
 /// Runs the program. The first of `arguments` is its name.
 pub fn run_from(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitCode {
-    let outcome = check_bundles(&Arguments::parse_from(arguments)).unwrap_or_else(|cause| {
+    let outcome = check_inputs(&Arguments::parse_from(arguments)).unwrap_or_else(|cause| {
         // `eprintln!` would panic if standard error is closed.
         let _ = writeln!(io::stderr(), "error: {}", escape_control_characters(&cause));
         Outcome::Unreadable
@@ -54,26 +60,43 @@ pub fn run_from(arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>
     ExitCode::from(outcome.get_exit_status())
 }
 
-fn check_bundles(arguments: &Arguments) -> Result<Outcome, String> {
+fn check_inputs(arguments: &Arguments) -> Result<Outcome, String> {
     let manifest = read_manifest(&arguments.manifest).map_err(|error| error.to_string())?;
     let checker = Checker::new(&manifest);
-    let reports = map_in_parallel(&arguments.bundles, MIN_BUNDLES_PER_THREAD, |path| {
-        checker.check_file(path)
-    });
-    let write_reports = if arguments.json {
-        write_json
-    } else {
-        write_text
-    };
     let mut output = BufWriter::new(io::stdout().lock());
-    match write_reports(&mut output, manifest.get_document(), &reports)
-        .and_then(|()| output.flush())
-    {
+    let (outcome, result) = if let Some(directory) = &arguments.history {
+        let report =
+            checker.check_history(&HistoryDirectory(directory.clone()), arguments.nonce)?;
+        let result = match arguments.json {
+            true => write_document(&mut output, &report),
+            false => write!(output, "{report}"),
+        };
+        (report.verdict, result)
+    } else {
+        let reports = map_in_parallel(&arguments.bundles, MIN_BUNDLES_PER_THREAD, |path| {
+            checker.check_file(path)
+        });
+        let write_reports = if arguments.json {
+            write_json
+        } else {
+            write_text
+        };
+        (
+            (reports.iter()).fold(Outcome::Proven, |worst, report| worst.max(report.verdict)),
+            write_reports(&mut output, manifest.get_document(), &reports),
+        )
+    };
+    match result.and_then(|()| output.flush()) {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
             Err(format!("cannot write the report: {error}"))
         }
-        _ => Ok((reports.iter()).fold(Outcome::Proven, |worst, report| worst.max(report.verdict))),
+        _ => Ok(outcome),
     }
+}
+
+fn write_document(output: &mut dyn Write, document: &impl Serialize) -> io::Result<()> {
+    serde_json::to_writer_pretty(&mut *output, document)?;
+    writeln!(output)
 }
 
 fn write_json(
@@ -87,8 +110,7 @@ fn write_json(
         manifest_serial: manifest.serial,
         bundles: reports,
     };
-    serde_json::to_writer_pretty(&mut *output, &report)?;
-    writeln!(output)
+    write_document(output, &report)
 }
 
 fn write_text(

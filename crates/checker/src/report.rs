@@ -116,6 +116,7 @@ impl fmt::Display for BundleReport {
                 Role::Accuser => "accuser",
                 Role::Coordinator => "coordinator",
                 Role::Group => "group",
+                Role::Reporter => "reporter",
             };
             writeln!(formatter, "  {}  {role:<7}  {holder}", holder.fingerprint)?;
         }

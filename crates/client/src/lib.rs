@@ -24,6 +24,7 @@ mod batch;
 mod connections;
 mod error;
 pub mod failover;
+mod history;
 mod http;
 mod job_identity;
 mod key_lookups;

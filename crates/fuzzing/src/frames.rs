@@ -8,8 +8,8 @@ use frostproof_protocol::{
     Canonical, ShareEnvelope, Signature, Transcript,
     wire::{
         CaseAnswer, CoordinatorToGateway, CoordinatorToSigner, Dispatch, GatewayToCoordinator,
-        GatewayToSigner, RoundOutcome, SignRequest, SignerToCoordinator, SignerToGateway,
-        decode_message, encode_message,
+        GatewayToSigner, HistoryAnswer, HistoryMessage, RoundOutcome, SignRequest,
+        SignerToCoordinator, SignerToGateway, decode_message, encode_message,
     },
 };
 use frostproof_signer::Policy;
@@ -38,6 +38,8 @@ pub fn check_input(stream: &[u8]) -> bool {
         assert!(frame.len() <= MAX_FRAME_BYTES);
         has_message |= decode_strictly::<SignerToCoordinator>(frame).is_some()
             | decode_strictly::<SignerToGateway>(frame).is_some()
+            | decode_strictly::<HistoryMessage>(frame).is_some()
+            | decode_strictly::<HistoryAnswer>(frame).is_some()
             | decode_strictly::<GatewayToCoordinator>(frame).is_some()
             | decode_strictly::<CoordinatorToGateway>(frame).is_some();
         if let Some(message) = decode_strictly(frame) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{Json, extract::State, http::header, response::IntoResponse};
 use frostproof_evidence::encode_bundle_json;
-use frostproof_protocol::{Evidence, Hash, Name};
+use frostproof_protocol::{Evidence, Hash, Manifest, ManifestDocument, Name};
 use frostproof_provision::extract_manifest;
 use frostproof_store::ExclusionRecord;
 use serde::Serialize;
@@ -171,16 +171,25 @@ pub(super) async fn get_evidence_manifest(
     let manifest = state.load_manifest(caller.received_at).await?;
     jobs.build_list_response(caller.token.token_hash, move || {
         let (_, group_id) = load_evidence(&state, &caller, &evidence_id)?;
-        let reader = &state.reader;
-        let mut extract = extract_manifest(&manifest, &group_id);
-        if let Some(id) = group_id {
-            let group = resolve_group(&manifest, reader, &id)?;
-            for signer in &mut extract.signers {
-                signer.enrollment =
-                    reader.find_enrollment(&manifest, &signer.key, &group.descriptor_hash)?;
-            }
-        }
-        Ok(Json(extract))
+        build_extract(&state, &manifest, group_id).map(Json)
     })
     .await
+}
+
+/// Returns the extract with the members' enrollments for `group_id`, if there is one.
+pub(super) fn build_extract(
+    state: &LocalState,
+    manifest: &Manifest,
+    group_id: Option<Name>,
+) -> Result<ManifestDocument, Problem> {
+    let reader = &state.reader;
+    let mut extract = extract_manifest(manifest, &group_id);
+    if let Some(id) = group_id {
+        let group = resolve_group(manifest, reader, &id)?;
+        for signer in &mut extract.signers {
+            signer.enrollment =
+                reader.find_enrollment(manifest, &signer.key, &group.descriptor_hash)?;
+        }
+    }
+    Ok(extract)
 }

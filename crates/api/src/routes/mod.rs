@@ -4,6 +4,7 @@ mod attribution;
 mod batches;
 mod evidence;
 mod groups;
+mod history;
 mod manifest;
 mod middleware;
 mod page;
@@ -52,6 +53,8 @@ pub(crate) fn build_router(parts: Arc<Parts>, context: &ApiContext) -> Router {
         .routes(routes!(groups::list_groups))
         .routes(routes!(groups::get_group))
         .routes(routes!(groups::get_public_key))
+        .routes(routes!(history::get_history_page))
+        .routes(routes!(history::get_group_manifest))
         .routes(routes!(evidence::list_exclusions))
         .routes(routes!(evidence::list_equivocations))
         .routes(routes!(evidence::get_evidence))

@@ -39,6 +39,7 @@ macro_rules! declare_parts {
 declare_parts! {
     authenticator: Arc<Authenticator>,
     bodies: Arc<BodyReader>,
+    history: Arc<crate::HistoryRelay>,
     jobs: Arc<Jobs>,
     log: Arc<dyn CommandLog>,
     memory: Arc<CallMemory>,
@@ -102,6 +103,7 @@ impl Parts {
             }),
             uploader: Uploader::new(state.clone(), proposer.clone(), jobs.clone()),
             metrics: context.metrics.clone(),
+            history: context.history.clone(),
             publisher: context.publisher.clone(),
             registry: context.registry.clone(),
             authenticator,

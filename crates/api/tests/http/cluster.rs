@@ -458,6 +458,7 @@ impl Cluster {
             registry: Arc::new(registry),
             cluster_view: self.cluster_view.subscribe(),
             data_dir: data_dir.into(),
+            history: Default::default(),
             extra_routes: Default::default(),
         };
         tokio::spawn(async move {

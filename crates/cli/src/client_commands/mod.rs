@@ -10,6 +10,7 @@ mod file_selection;
 mod group_client;
 mod group_key;
 mod groups;
+mod history;
 mod input_file;
 mod key_chain;
 pub(crate) mod openpgp_key;
@@ -58,6 +59,9 @@ pub enum Command {
     /// Export evidence for an outside checker
     #[command(subcommand)]
     Evidence(evidence::Command),
+    /// Export what proves that a group's history is complete
+    #[command(subcommand)]
+    History(history::Command),
     /// Issue, list and revoke tokens, with the admin token
     #[command(subcommand)]
     Tokens(tokens::Command),
@@ -85,6 +89,7 @@ impl Command {
                 Self::Cancel(arguments) => arguments.run().await,
                 Self::Exclusions(arguments) => arguments.run().await,
                 Self::Evidence(command) => command.run().await,
+                Self::History(command) => command.run().await,
                 Self::Retention(arguments) => arguments.run().await,
                 Self::Publishers(command) => command.run().await,
                 Self::Tokens(command) => command.run().await,

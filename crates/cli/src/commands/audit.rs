@@ -4,7 +4,9 @@ use std::{path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use frostproof_protocol::{Hash, Name, RequestId};
+use frostproof_protocol::{Hash, Name, RequestId, Signed, wire::HistoryQuery};
+use frostproof_provision::load_signing_key;
+use frostproof_signer::Config;
 use frostproof_signer::audit::{
     self, AUDIT_DIRECTORY, Entry, Event, LogSummary, StatementSummary, TornTail, read_log,
 };
@@ -34,6 +36,17 @@ pub enum Command {
         /// Read and verify the whole chain, without the index
         #[arg(long)]
         full_scan: bool,
+    },
+    /// Print this member's signed list of a group's statements, as `history export` collects it
+    History {
+        /// The signer's TOML configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        #[arg(long)]
+        group: Name,
+        /// The checker's nonce
+        #[arg(long, value_name = "HEX")]
+        nonce: Hash,
     },
 }
 
@@ -87,9 +100,36 @@ impl Command {
                 limit,
                 full_scan,
             } => search_log(&log, &filter.into(), limit, full_scan)?,
+            Self::History {
+                config,
+                group,
+                nonce,
+            } => print_history(&Config::load(config)?, group, nonce)?,
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn print_history(config: &Config, group: Name, nonce: Hash) -> Result<()> {
+    let (key, directory) = (
+        load_signing_key(&config.key_file)?,
+        config.data_dir.join(AUDIT_DIRECTORY),
+    );
+    let mut next_cursor = Some(0);
+    while let Some(cursor) = next_cursor {
+        let group = group.clone();
+        let page = audit::read_history_page(
+            &directory,
+            HistoryQuery {
+                group,
+                nonce,
+                cursor,
+            },
+        )?;
+        next_cursor = page.next_cursor;
+        println!("{}", serde_json::to_string(&Signed::sign(page, &key))?);
+    }
+    Ok(())
 }
 
 impl From<Filter> for audit::Filter {

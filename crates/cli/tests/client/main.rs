@@ -9,6 +9,7 @@ mod evidence;
 mod existing_signatures;
 mod formats;
 mod harness;
+mod history;
 mod library;
 mod lists;
 mod lookups;

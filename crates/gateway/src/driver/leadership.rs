@@ -51,6 +51,7 @@ pub(super) struct DriverInputs<H> {
     pub(super) documents: Arc<DocumentSender>,
     pub(super) local_running_time: LocalRunningTime,
     pub(super) witnesses: Arc<WitnessLinks>,
+    pub(super) history: Arc<frostproof_api::HistoryRelay>,
     pub(super) metrics: Metrics,
     pub(super) hooks: H,
     pub(super) started_at: Instant,
@@ -406,7 +407,9 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
     }
 
     fn handle_link_event(&mut self, event: LinkEvent) {
-        let Some(event) = self.inputs.witnesses.filter_event(event) else {
+        let Some(event) = (self.inputs.witnesses.filter_event(event))
+            .and_then(|event| self.inputs.history.filter_event(event))
+        else {
             return;
         };
         let now = self.inputs.get_now();

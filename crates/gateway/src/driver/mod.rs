@@ -251,7 +251,9 @@ async fn serve(
     .await
     .with_context(|| format!("cannot bind listen {}", config.listen))?;
 
+    let history = Arc::<frostproof_api::HistoryRelay>::default();
     let api_context = ApiContext {
+        history: history.clone(),
         replica: Arc::new(replica.clone()),
         editions: log.clone(),
         reader: reader.clone(),
@@ -281,6 +283,7 @@ async fn serve(
             &config.data_dir.join(setup::LOG_DIRECTORY_NAME),
         ),
         witnesses: witnesses.clone(),
+        history,
         metrics,
         hooks,
         started_at: tokio::time::Instant::now(),

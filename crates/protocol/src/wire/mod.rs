@@ -2,6 +2,7 @@
 
 mod delivery;
 mod dispatch;
+mod history;
 mod observation;
 mod sign_batch;
 mod signing;
@@ -13,6 +14,7 @@ use bytes::Bytes;
 
 pub use delivery::WireMessage;
 pub use dispatch::*;
+pub use history::*;
 pub use observation::*;
 pub use sign_batch::*;
 pub use signing::*;

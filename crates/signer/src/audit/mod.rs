@@ -3,6 +3,7 @@
 mod archive;
 #[cfg(test)]
 pub(crate) mod archive_tests;
+mod history;
 mod index;
 mod index_file;
 mod keys;
@@ -16,6 +17,7 @@ mod tests;
 mod writer;
 
 pub(crate) use archive::archive_segments;
+pub use history::read_history_page;
 pub(crate) use reader::read_last_headers;
 pub use reader::{AuditError, Entry, LogSummary, TornTail, read_log};
 pub use record::{AUDIT_LOG_VERSION, Event, JobSummary, Record, StatementSummary};

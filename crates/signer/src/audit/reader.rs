@@ -22,6 +22,8 @@ use super::{
 pub enum AuditError {
     #[error("cannot read {path}: {cause}")]
     Read { path: PathBuf, cause: io::Error },
+    #[error("cursor {0} is not in the audit log")]
+    Cursor(u64),
     #[error("{0} contains no audit log segment")]
     Empty(PathBuf),
     #[error("{path} has version {version}, but this release reads version {AUDIT_LOG_VERSION}")]

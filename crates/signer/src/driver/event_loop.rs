@@ -15,7 +15,10 @@ use std::{
 
 use frostproof_distribution::Subscriber;
 use frostproof_node::{EncodedMessage, LinkTable, PeerEvent, VmGeneration, Witness};
-use frostproof_protocol::{Manifest, PublicKey, wire::decode_message};
+use frostproof_protocol::{
+    Manifest, PublicKey,
+    wire::{HistoryMessage, decode_message},
+};
 use frostproof_provision::files::{Access, replace_file};
 use frostproof_transport::{EventSink, LinkEvent};
 use tokio::{
@@ -26,8 +29,8 @@ use tokio::{
 
 use super::{
     bundle_directory::BundleDirectory, clock::Clock, file_watch::FileWatch,
-    policy_hook::HookRunner, reply_buffer::ReplyBuffer, storage::Storage,
-    worker_pools::WorkerPools,
+    history_responder::HistoryResponder, policy_hook::HookRunner, reply_buffer::ReplyBuffer,
+    storage::Storage, worker_pools::WorkerPools,
 };
 use crate::{Incoming, Keyring, Metrics, Outgoing, Output, Policy, Signer, Time};
 
@@ -40,6 +43,7 @@ pub(super) struct Environment {
     pub metrics: Metrics,
     pub subscriber: Arc<Subscriber>,
     pub witness: Witness,
+    pub history: Arc<HistoryResponder>,
     pub bundles: BundleDirectory,
     /// Holds the proofs of CI jobs.
     pub job_directory: PathBuf,
@@ -240,7 +244,15 @@ impl State {
     fn handle_frame(&mut self, now: Time, peer: PublicKey, frame: &[u8]) {
         let message = match self.environment.manifest.get_coordinator(&peer) {
             Some(_) => decode_message(frame).map(Incoming::Coordinator),
-            None => decode_message(frame).map(Incoming::Gateway),
+            None => match (
+                HistoryMessage::decode_frame(frame),
+                self.links.get_link(&peer),
+            ) {
+                (Some(HistoryMessage::Query { id, query }), Some(link)) => {
+                    return (self.environment.history).handle_query(link.clone(), id, query);
+                }
+                _ => decode_message(frame).map(Incoming::Gateway),
+            },
         };
         match message {
             Ok(message) => self.signer.handle_message(now, peer, message),

@@ -9,6 +9,7 @@ mod event_loop;
 mod file_watch;
 mod header_file;
 mod heap;
+mod history_responder;
 mod keyring_loader;
 mod policy_hook;
 mod priority;
@@ -40,6 +41,7 @@ use self::{
     bundle_directory::BundleDirectory,
     event_loop::{Environment, EventLoop},
     file_watch::FileWatch,
+    history_responder::HistoryResponder,
     keyring_loader::{KeyringLoader, ReloadCause},
     policy_hook::HookRunner,
     spill_file::SpillFile,
@@ -47,7 +49,9 @@ use self::{
     storage::Storage,
     worker_pools::WorkerPools,
 };
-use crate::{Config, Hooks, Metrics, Signer, SignerOptions, metrics::ConditionGauge};
+use crate::{
+    Config, Hooks, Metrics, Signer, SignerOptions, audit::AUDIT_DIRECTORY, metrics::ConditionGauge,
+};
 
 const RELOAD_RETRY_DELAY: Duration = Duration::from_secs(5);
 
@@ -105,6 +109,10 @@ async fn serve(
         None => thread::available_parallelism()?.get(),
     };
     let identity = Identity::new(&keyring.operator_key);
+    let history = HistoryResponder::new(
+        config.data_dir.join(AUDIT_DIRECTORY),
+        keyring.operator_key.clone(),
+    );
     let connector = hooks.get_connector();
     tracing::info!(%operator_key, group_count = keyring.memberships.len(), "signer started");
     let (bundle_sender, mut loaded_bundles) = mpsc::channel(1);
@@ -144,6 +152,7 @@ async fn serve(
             EnrollmentFile::get_uploaded_path(&config.key_file, &config.get_approvals_path()),
         ),
         witness: Witness::open(&config.data_dir),
+        history,
         bundles,
         storage: storage.clone(),
         vm_generation,

@@ -7,6 +7,7 @@ mod dead_gateway;
 mod editions;
 mod enrollments;
 mod gateway_changes;
+mod group_history;
 mod lost_evidence;
 mod monitoring;
 mod procedures;

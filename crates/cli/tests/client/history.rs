@@ -1,0 +1,57 @@
+//! `history export`, `audit history` and `frostproof-check --history`.
+
+use std::{fs, process::ExitCode};
+
+use frostproof::cluster::NodeRole;
+
+use crate::harness::{Harness, assert_contains};
+
+#[test]
+fn operators_supply_the_lists_that_the_registry_cannot_collect() {
+    let mut harness = Harness::start_default();
+    let names = harness.write_files("package", 3);
+    harness.run_command(&format!("sign --group group-0 {names}"), 0);
+    harness.kill_signers();
+    let nonce = "ab".repeat(32);
+    let export =
+        format!("history export --group group-0 --output-directory history --nonce {nonce}");
+    assert_contains(
+        &harness.run_command(&export, 1).stderr,
+        "a proof needs 5 lists",
+    );
+    assert_contains(
+        &harness.run_command(&export, 1).stderr,
+        "history is not empty",
+    );
+    let check_history = |nonce: &str| {
+        let [manifest, directory] = ["history/manifest-extract.json", "history"]
+            .map(|name| harness.get_path(name).display().to_string());
+        frostproof_check::run_from([
+            "check",
+            "--manifest",
+            &manifest,
+            "--history",
+            &directory,
+            "--nonce",
+            nonce,
+        ])
+    };
+    for node in (harness.cluster.nodes.iter()).filter(|node| node.role == NodeRole::Signer) {
+        assert_eq!(check_history(&nonce), ExitCode::from(1));
+        let arguments = format!(
+            "audit history --config {} --group group-0 --nonce {nonce}",
+            node.config.display()
+        );
+        let output = harness
+            .create_command_without_timeout(&arguments)
+            .output()
+            .unwrap();
+        fs::write(
+            harness.get_path(&format!("history/members/{}.jsonl", node.name)),
+            output.stdout,
+        )
+        .unwrap();
+    }
+    assert_eq!(check_history(&nonce), ExitCode::SUCCESS);
+    assert_eq!(check_history(&"cd".repeat(32)), ExitCode::from(1));
+}

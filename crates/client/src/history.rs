@@ -1,0 +1,37 @@
+//! The calls that collect a group's history for an offline check.
+
+use bytes::Bytes;
+use frostproof_protocol::{
+    Name,
+    wire::{HistoryAnswer, HistoryQuery},
+};
+use reqwest::Method;
+use serde::Deserialize;
+
+use crate::{Client, Error, http::Call};
+
+impl Client {
+    /// Returns an unverified page of the statements that `member` has signed, or why it gave none.
+    pub async fn get_history_page(
+        &self,
+        member: &Name,
+        query: &HistoryQuery,
+    ) -> Result<HistoryAnswer, Error> {
+        #[derive(Deserialize)]
+        struct Body<Page> {
+            page: Option<Page>,
+            detail: Option<String>,
+        }
+        let call = Call::new(Method::GET, &["groups", &query.group, "history"])
+            .add_query("member", Some(member))
+            .add_query("nonce", Some(query.nonce))
+            .add_query("cursor", Some(query.cursor));
+        let Body { page, detail } = self.execute_lookup(call).await?.parse_body()?;
+        Ok(page.ok_or(detail.unwrap_or_default()))
+    }
+
+    /// Returns the unverified manifest extract of `group`, with enrollments.
+    pub async fn get_group_manifest(&self, group: &Name) -> Result<Bytes, Error> {
+        Ok(self.fetch(&["groups", group, "manifest"]).await?.body)
+    }
+}
