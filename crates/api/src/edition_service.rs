@@ -17,11 +17,11 @@ pub enum PublicationError {
 }
 
 pub trait EditionService: Send + Sync + 'static {
-    /// Commits the `SignedManifest` in `json` unless the token is revoked first, and returns its
+    /// Commits the `SignedManifest` or `IncrementalPublication` in `body` unless the token is revoked first, and returns its
     /// serial once this gateway has loaded it.
     fn publish_edition(
         &self,
-        json: Bytes,
+        body: Bytes,
         header_signature: Option<Signature>,
         token_hash: Hash,
     ) -> BoxFuture<'static, Result<u64, PublicationError>>;

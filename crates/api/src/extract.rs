@@ -1,10 +1,10 @@
 //! Path and query parameters, with rejections that are problem documents.
 
-use std::time::Duration;
+use std::{fmt::Display, str::FromStr, time::Duration};
 
 use axum::{
     extract::FromRequestParts,
-    http::{Uri, request::Parts},
+    http::{HeaderMap, Uri, request::Parts},
 };
 use frostproof_protocol::Statement;
 use serde::{Deserialize, de::DeserializeOwned};
@@ -124,9 +124,23 @@ pub(crate) struct PageQuery {
 
 impl PageQuery {
     pub fn parse_cursor(&self) -> Result<Option<u128>, Problem> {
-        (self.cursor.as_deref().map(str::parse).transpose())
-            .map_err(|error| Problem::from_malformed(format!("query parameter cursor: {error}")))
+        parse_cursor(self.cursor.as_deref())
     }
+}
+
+pub(crate) fn parse_cursor(cursor: Option<&str>) -> Result<Option<u128>, Problem> {
+    (cursor.map(str::parse).transpose())
+        .map_err(|error| Problem::from_malformed(format!("query parameter cursor: {error}")))
+}
+
+pub(crate) fn parse_header<T: FromStr<Err: Display>>(
+    headers: &HeaderMap,
+    name: &str,
+) -> Result<Option<T>, Problem> {
+    (headers.get(name))
+        .map(|value| String::from_utf8_lossy(value.as_bytes()).parse())
+        .transpose()
+        .map_err(|cause| Problem::from_malformed(format_args!("the {name} header: {cause}")))
 }
 
 pub(crate) fn validate_page_size(limit: Option<usize>) -> Result<usize, Problem> {

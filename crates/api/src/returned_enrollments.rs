@@ -50,7 +50,7 @@ async fn commit_enrollment(
         return Ok(());
     };
     let create_command =
-        move |state: &LocalState| create_enrollment_command(state, signer, enrollment);
+        move |state: &LocalState| create_enrollment_command(state, &signer, enrollment);
     // Nearly always it is stored already, which needs no call to the leader.
     if uploader
         .prepare_command(create_command.clone())

@@ -7,7 +7,7 @@ use std::{
 };
 
 use frostproof_protocol::{Enrollment, Hash, Manifest, PublicKey, Signed, SignerEntry};
-use frostproof_provision::{PublicShares, validate_signer};
+use frostproof_provision::{PublicShares, validate_enrollment};
 use frostproof_store::{Command, PublicSharesRecord, Response};
 use tokio::{sync::Mutex, time::Instant};
 
@@ -101,7 +101,7 @@ pub(crate) fn load_public_shares(
 
 pub(crate) fn create_public_shares_command(
     state: &LocalState,
-    signer: SignerEntry,
+    signer: &SignerEntry,
     json: &[u8],
 ) -> Result<Option<Command>, Problem> {
     let mut upload: PublicShares = parse_body(json)?;
@@ -136,11 +136,10 @@ pub(crate) fn create_public_shares_command(
 
 pub(crate) fn create_enrollment_command(
     state: &LocalState,
-    mut signer: SignerEntry,
+    signer: &SignerEntry,
     upload: Signed<Enrollment>,
 ) -> Result<Option<Command>, Problem> {
-    let listed = signer.enrollment.replace(upload.clone());
-    validate_signer(&signer).map_err(Problem::from_malformed)?;
+    validate_enrollment(signer, &upload).map_err(Problem::from_malformed)?;
     let manifest = state.get_manifest();
     let uploaded_hashes = list_known_descriptors(&manifest, &upload);
     if uploaded_hashes.len() < upload.body.descriptor_hashes.len() {
@@ -149,7 +148,7 @@ pub(crate) fn create_enrollment_command(
     }
     let stored = state.reader.get_uploaded_enrollment(&signer.key)?;
     let mut is_new = true;
-    for earlier in [listed, stored].iter().flatten() {
+    for earlier in signer.enrollment.iter().chain(&stored) {
         let earlier_hashes = list_known_descriptors(&manifest, earlier);
         if !uploaded_hashes.is_superset(&earlier_hashes) {
             return Err(Problem::from_malformed(

@@ -129,10 +129,13 @@ impl Call {
         Ok(self)
     }
 
-    pub fn set_body(mut self, body: &impl Serialize) -> Self {
-        let media_type = HeaderValue::from_static("application/json");
-        self.headers.insert(CONTENT_TYPE, media_type);
+    pub fn set_body(self, body: &impl Serialize) -> Self {
         let body = serde_json::to_vec(body).expect("a request body has only string keys");
+        self.set_encoded_body("application/json", body)
+    }
+
+    pub fn set_encoded_body(mut self, media_type: &'static str, body: Vec<u8>) -> Self {
+        (self.headers).insert(CONTENT_TYPE, HeaderValue::from_static(media_type));
         self.profile.body_bytes = body.len();
         self.body = body.into();
         self

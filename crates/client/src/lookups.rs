@@ -257,10 +257,18 @@ impl Client {
         &self,
         collection: &str,
     ) -> Result<Vec<T>, Error> {
+        (self.fetch_pages_of(|| Call::new(Method::GET, &[collection]), collection)).await
+    }
+
+    pub(crate) async fn fetch_pages_of<T: DeserializeOwned>(
+        &self,
+        create_call: impl Fn() -> Call,
+        collection: &str,
+    ) -> Result<Vec<T>, Error> {
         let mut items = Vec::new();
         let mut cursor = None;
         for _ in 0..MAX_PAGE_COUNT {
-            let call = Call::new(Method::GET, &[collection])
+            let call = create_call()
                 .add_query("cursor", cursor)
                 .add_query("limit", Some(PAGE_SIZE));
             let page: Page<T> = self.execute_lookup(call).await?.parse_body()?;

@@ -1,7 +1,7 @@
 //! The calls that publish a manifest and enroll in it. The provision crate defines their documents.
 
 use bytes::Bytes;
-use frostproof_protocol::{Enrollment, Name, Signature, Signed};
+use frostproof_protocol::{Enrollment, Hash, Name, Signature, Signed};
 use reqwest::Method;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -57,7 +57,26 @@ impl Client {
         signed_manifest: &impl Serialize,
         header_signature: Option<Signature>,
     ) -> Result<ManifestStatus, Error> {
-        let mut call = Call::new(Method::PUT, &["manifest"]).set_body(signed_manifest);
+        let call = Call::new(Method::PUT, &["manifest"]).set_body(signed_manifest);
+        self.execute_publication(call, header_signature).await
+    }
+
+    /// Like [`Self::publish_edition`], with the encoding of an `IncrementalPublication`.
+    pub async fn publish_incremental_edition(
+        &self,
+        publication: Vec<u8>,
+        header_signature: Option<Signature>,
+    ) -> Result<ManifestStatus, Error> {
+        let call = Call::new(Method::PUT, &["manifest"])
+            .set_encoded_body("application/octet-stream", publication);
+        self.execute_publication(call, header_signature).await
+    }
+
+    async fn execute_publication(
+        &self,
+        mut call: Call,
+        header_signature: Option<Signature>,
+    ) -> Result<ManifestStatus, Error> {
         if let Some(signature) = header_signature {
             call = call.add_header("edition-header-signature", &signature.to_string())?;
         }
@@ -73,6 +92,13 @@ impl Client {
     pub async fn list_uploads<S: DeserializeOwned>(&self) -> Result<Vec<Uploads<S>>, Error> {
         self.fetch_all_pages("uploads").await
     }
+
+    /// Like [`Self::list_uploads`], without the enrollments.
+    pub async fn list_public_shares<T: DeserializeOwned>(&self) -> Result<Vec<Uploads<T>>, Error> {
+        let create_call =
+            || Call::new(Method::GET, &["uploads"]).add_query("enrollments", Some(false));
+        self.fetch_pages_of(create_call, "uploads").await
+    }
 }
 
 /// These calls need a token that a signer's operator key has signed.
@@ -80,6 +106,14 @@ impl Client {
     /// Returns the signer's extract with the registry's signature, unverified.
     pub async fn get_signer_manifest(&self) -> Result<Bytes, Error> {
         Ok(self.fetch(&["signer", "manifest"]).await?.body)
+    }
+
+    /// Like [`Self::get_signer_manifest`], but returns an incremental edition as a `SignedChange`
+    /// from the extract whose content has `base_hash`.
+    pub async fn get_signer_manifest_or_change(&self, base_hash: Hash) -> Result<Bytes, Error> {
+        let call = Call::new(Method::GET, &["signer", "manifest"])
+            .add_header("base-content-hash", &base_hash.to_string())?;
+        Ok(self.execute_lookup(call).await?.body)
     }
 
     pub async fn upload_public_shares(&self, public_shares: &impl Serialize) -> Result<(), Error> {

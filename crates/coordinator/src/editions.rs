@@ -34,7 +34,7 @@ pub(crate) fn load_initial_edition(config: &Config, public_key: &PublicKey) -> R
 /// `is_saved` applies to the edition in force.
 pub(crate) async fn reload_editions(config: Config, mut reloads: Reloads, mut is_saved: bool) {
     let is_in_files =
-        |edition: &Manifest| is_edition_in_files(&config.manifest, &config.data_dir, edition);
+        |edition: &Arc<Manifest>| is_edition_in_files(&config.manifest, &config.data_dir, edition);
     loop {
         tokio::select! {
             reload = reloads.wait_for_reload() => block_in_place(|| {

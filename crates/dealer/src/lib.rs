@@ -106,22 +106,28 @@ impl Deployment {
                 retired: false,
             }
         });
-        let signers = create_entries("signer", &signer_keys, |index, name, key| SignerEntry {
-            name,
-            organization: format!("organization-{index}"),
-            key,
-            enrollment: None,
-            retired: false,
+        let signers = create_entries("signer", &signer_keys, |index, name, key| {
+            SignerEntry {
+                name,
+                organization: format!("organization-{index}"),
+                key,
+                enrollment: None,
+                retired: false,
+            }
+            .into()
         });
         let requesters = gateways
             .iter()
             .map(|gateway| (gateway.name.clone(), gateway.key))
             .chain([(create_name("client", 0), get_public_key(&client_key))])
-            .map(|(name, key)| RequesterEntry {
-                name,
-                key,
-                retired: false,
-                former_gateway: None,
+            .map(|(name, key)| {
+                RequesterEntry {
+                    name,
+                    key,
+                    retired: false,
+                    former_gateway: None,
+                }
+                .into()
             })
             .collect();
         let mut document = ManifestDocument {
@@ -142,7 +148,7 @@ impl Deployment {
                 deal_group(options, &document, *index)
             })
         {
-            document.groups.push(group);
+            document.groups.push(group.into());
             for (signer_index, share) in group_shares {
                 shares[signer_index].push(share);
             }

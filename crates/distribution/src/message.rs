@@ -25,10 +25,15 @@ pub(crate) enum ToPublisher {
     Stored(PartSignature),
     /// Precedes `Loaded` while the node runs a later edition from memory.
     Unsaved { serial: u64 },
-    /// Precedes `Loaded`: the manifest or extract that the node runs. A signer of release 0.3.0 omits it.
+    /// Precedes `Loaded` on a link of version 3: the JSON digest of the manifest or extract that the
+    /// node runs. A signer of release 0.3.0 omits it.
     Digest(EditionDigest),
     /// Since link version 4.
     Files(GatewayFiles),
+    /// Replaces `Digest` since link version 4.
+    RecordDigest(EditionDigest),
+    /// Asks for the sender's part as a `SignedChange`, from the content with this hash.
+    FetchChange { base_hash: Hash },
 }
 
 /// What decides whether a gateway can run a committed edition.
@@ -48,6 +53,8 @@ pub(crate) enum ToSubscriber {
         bytes: Bytes,
         is_last: bool,
     },
+    /// Since link version 4: the signature covers the records' digest, and `FetchChange` follows.
+    RecordOffer(Offer),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -1,7 +1,7 @@
 //! A gateway's side: offers its signed edition, and tracks the editions that the nodes report.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     fs,
     path::{Path, PathBuf},
     sync::{Arc, Mutex, MutexGuard},
@@ -10,14 +10,18 @@ use std::{
 
 use anyhow::Result;
 use bytes::Bytes;
-use frostproof_protocol::{Enrollment, Manifest, PublicKey, Role, Signed, json::parse_json};
-use frostproof_provision::publication::{
-    EditionDigest, PartSignature, RegistryKeys, SIGNATURES_FILE_NAME, Signatures, SignedManifest,
+use frostproof_protocol::{
+    Enrollment, Hash, Manifest, Name, PublicKey, Role, Signed, json::parse_json,
 };
-use frostproof_transport::{Link, LinkEvent, LinkId};
+use frostproof_provision::SignedChange;
+use frostproof_provision::publication::{
+    DigestScheme, EditionDigest, PartSignature, RegistryKeys, SIGNATURES_FILE_NAME, Signatures,
+    SignedManifest,
+};
+use frostproof_transport::{Link, LinkEvent, LinkId, LinkVersion};
 use tokio::{
     runtime::Handle,
-    sync::{self, Notify, Semaphore},
+    sync::{self, Semaphore, watch},
     task::spawn_blocking,
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -33,7 +37,10 @@ const CHUNK_BYTES: usize = 32 << 10;
 /// Bounds the work that one node can cause by fetching again and again.
 const MIN_TRANSFER_INTERVAL: Duration = Duration::from_secs(1);
 /// More than an upload has room for.
-const MAX_ENROLLED_GROUP_COUNT: usize = 1 << 16;
+const MAX_ENROLLED_GROUP_COUNT: usize = 1 << 18;
+/// A node whose content is in none of the last editions fetches all of its part. Each edition takes
+/// about 300 bytes a group, since it shares the records.
+const RETAINED_EDITION_COUNT: usize = 3;
 
 pub struct Publisher {
     pub(crate) installer: Installer,
@@ -47,7 +54,10 @@ pub struct Publisher {
 }
 
 struct State {
+    /// The last signed edition.
     publication: Option<Arc<Publication>>,
+    /// The last editions, signed or not, with the newest last.
+    editions: Vec<Arc<Publication>>,
     /// Whether this gateway takes its editions from the log, and so ignores offers.
     ignores_offers: bool,
     peers: BTreeMap<LinkId, Peer>,
@@ -58,10 +68,10 @@ struct Peer {
     link: Link,
     /// `None` until the peer reports it.
     loaded_serial: Option<u64>,
-    digest: Option<EditionDigest>,
+    digest: Option<(DigestScheme, EditionDigest)>,
     files: Option<GatewayFiles>,
-    /// Started by the first fetch, and notified of each.
-    transfers: Option<(Arc<Notify>, AbortOnDropHandle<()>)>,
+    /// Started by the first fetch, and told of each: `None` is a `Fetch`, and a hash a `FetchChange`.
+    transfers: Option<(watch::Sender<Option<Hash>>, AbortOnDropHandle<()>)>,
 }
 
 impl Peer {
@@ -69,9 +79,9 @@ impl Peer {
         let key = PublicKey(self.link.get_peer_key());
         if let Some(offer) = self
             .loaded_serial
-            .and_then(|serial| publication.create_offer(&key, serial))
+            .and_then(|serial| publication.create_offer(&key, serial, self.link.get_version()))
         {
-            send_message(&self.link, &ToSubscriber::Offer(offer));
+            send_message(&self.link, &offer);
         }
     }
 }
@@ -93,6 +103,7 @@ impl Publisher {
             runtime: Handle::current(),
             state: Mutex::new(State {
                 publication: publication.map(Arc::new),
+                editions: Vec::new(),
                 ignores_offers: false,
                 peers: BTreeMap::new(),
                 enrollments: HashMap::new(),
@@ -102,14 +113,21 @@ impl Publisher {
         })
     }
 
-    /// Offers the committed `manifest` if it has `signatures`, which the caller has verified. Blocks.
-    pub fn set_committed_edition(&self, manifest: &Arc<Manifest>, signatures: Option<Signatures>) {
+    /// Offers the committed `manifest` if it has signatures, which the caller has verified. Blocks.
+    pub fn set_committed_edition(
+        &self,
+        manifest: &Arc<Manifest>,
+        json_signatures: Option<Signatures>,
+        record_signatures: Option<Signatures>,
+    ) {
         self.ignore_offers();
         // The store holds them now. A file that remains only causes a warning at the next start.
         let _ = fs::remove_file(self.data_directory.join(SIGNATURES_FILE_NAME));
-        if let Some(signatures) = signatures {
-            self.offer_publication(Publication::new(manifest.clone(), signatures));
-        }
+        self.offer_publication(Publication::new(
+            manifest.clone(),
+            json_signatures,
+            record_signatures,
+        ));
     }
 
     /// Call it once editions come from the log.
@@ -129,15 +147,17 @@ impl Publisher {
     ) -> Result<PartSignature> {
         let _installation = self.installation.lock().await;
         let (manifest, signatures) = spawn_blocking(move || {
-            anyhow::Ok(parse_json::<SignedManifest>(&json)?.verify(&registry_keys, None)?)
+            anyhow::Ok(parse_json::<SignedManifest>(&json)?.verify(None, &registry_keys, None)?)
         })
         .await??;
         let (manifest, publisher) = (Arc::new(manifest), self.clone());
-        self.installer.install_manifest(manifest.clone()).await?;
+        self.installer
+            .install_manifest(manifest.clone(), DigestScheme::Json)
+            .await?;
         spawn_blocking(move || {
-            signatures.save(&publisher.data_directory)?;
+            signatures.save(DigestScheme::Json, &publisher.data_directory)?;
             let signature = signatures.document;
-            publisher.offer_publication(Publication::new(manifest, signatures));
+            publisher.offer_publication(Publication::new(manifest, Some(signatures), None));
             Ok(signature)
         })
         .await?
@@ -145,8 +165,16 @@ impl Publisher {
 
     fn offer_publication(&self, publication: Publication) {
         let (publication, mut state) = (Arc::new(publication), self.lock_state());
-        let previous = state.publication.replace(publication.clone());
-        (state.peers.values()).for_each(|peer| peer.send_offer(&publication));
+        let previous = (state.editions.clone(), state.publication.clone());
+        (state.editions).retain(|edition| edition.get_serial() != publication.get_serial());
+        state.editions.push(publication.clone());
+        if state.editions.len() > RETAINED_EDITION_COUNT {
+            state.editions.remove(0);
+        }
+        if publication.is_signed() {
+            (state.peers.values()).for_each(|peer| peer.send_offer(&publication));
+            state.publication = Some(publication);
+        }
         // Freeing a manifest takes milliseconds, and the gateway's driver needs the lock.
         drop(state);
         drop(previous);
@@ -162,37 +190,44 @@ impl Publisher {
     /// Returns the signatures of the published edition, if that has `serial`.
     pub fn get_signatures(&self, serial: u64) -> Option<Signatures> {
         let publication = self.lock_state().publication.clone()?;
-        (publication.get_serial() == serial).then(|| publication.signatures.clone())
+        (publication.json_signatures.clone()).filter(|_| publication.get_serial() == serial)
     }
 
     /// Returns the signature of the published edition, if that has `serial`.
     pub(crate) fn get_published_signature(&self, serial: u64) -> Option<PartSignature> {
         (self.lock_state().publication.as_deref())
             .filter(|publication| publication.get_serial() == serial)
-            .map(Publication::get_signature)
+            .and_then(|publication| Some(publication.json_signatures.as_ref()?.document))
     }
 
     /// Returns the nodes that have another edition under the serial of `manifest`, which this gateway
     /// has loaded. It may block to hash that. Signers count only if the registry has signed their extracts.
     pub fn list_conflicting_nodes(&self, manifest: &Arc<Manifest>) -> HashSet<PublicKey> {
-        let own_digest = self.installer.compute_digest(manifest);
         let state = self.lock_state();
-        let mut reports = Vec::from_iter(
+        let reports = Vec::from_iter(
             (state.peers.values())
                 .filter_map(|peer| Some((PublicKey(peer.link.get_peer_key()), peer.digest?))),
         );
-        let publication = state.publication.clone();
+        let serial = manifest.get_document().serial;
+        let edition = (state.publication.iter().chain(&state.editions))
+            .find(|edition| edition.get_serial() == serial)
+            .cloned();
         drop(state);
-        let publication = publication.filter(|offered| offered.get_serial() == own_digest.serial);
-        reports.retain(|(key, digest)| {
-            let is_other_extract = || match manifest.get_peer(key) {
-                Some(peer) if peer.role == Role::Signer => (publication.as_ref())
-                    .is_some_and(|offered| offered.get_extract_digest(peer.index) != *digest),
-                _ => true,
-            };
-            digest.serial == own_digest.serial && *digest != own_digest && is_other_extract()
-        });
-        reports.into_iter().map(|(key, _)| key).collect()
+        let edition =
+            edition.unwrap_or_else(|| Arc::new(Publication::new(manifest.clone(), None, None)));
+        (reports.into_iter())
+            .filter(|(key, (scheme, digest))| edition.is_conflict(key, *scheme, *digest))
+            .map(|(key, _)| key)
+            .collect()
+    }
+
+    /// Returns the connected nodes of release 0.3.0 that `manifest` lists and does not retire.
+    pub fn list_nodes_of_earlier_release(&self, manifest: &Manifest) -> BTreeSet<Name> {
+        (self.lock_state().peers.values())
+            .filter(|peer| peer.link.get_version() < LinkVersion::V4)
+            .filter_map(|peer| manifest.get_peer(&PublicKey(peer.link.get_peer_key())))
+            .filter_map(|peer| (!peer.retired).then(|| peer.name.clone()))
+            .collect()
     }
 
     /// Returns each node with a link to this gateway, and its files if it has reported them.
@@ -221,6 +256,19 @@ impl Publisher {
         let _permit = self.encoding.acquire().await;
         let publication = self.lock_state().publication.clone()?;
         spawn_blocking(move || publication.encode_part(&key))
+            .await
+            .ok()?
+    }
+
+    /// Returns the published part of the node with `key`, if the edition is incremental. The node's
+    /// content has `base_hash`.
+    pub async fn create_change(&self, key: PublicKey, base_hash: Hash) -> Option<SignedChange> {
+        let _permit = self.encoding.acquire().await;
+        let (publication, bases) = {
+            let state = self.lock_state();
+            (state.publication.clone()?, state.editions.clone())
+        };
+        spawn_blocking(move || publication.create_change(&key, base_hash, &bases))
             .await
             .ok()?
     }
@@ -263,6 +311,13 @@ impl Publisher {
                     && let Some(publication) = &state.publication
                 {
                     peer.send_offer(publication);
+                    if serial < publication.get_serial()
+                        && peer.link.get_version() < LinkVersion::V4
+                        && publication.json_signatures.is_none()
+                    {
+                        let key = PublicKey(peer.link.get_peer_key());
+                        tracing::warn!(%key, "a node of release 0.3.0 cannot load this edition; sign it with --whole-extracts, and publish it again");
+                    }
                 }
             }
             ToPublisher::Files(files) => {
@@ -272,7 +327,10 @@ impl Publisher {
                     peer.files = Some(files);
                 }
             }
-            ToPublisher::Digest(digest) => peer.digest = Some(digest),
+            ToPublisher::Digest(digest) => peer.digest = Some((DigestScheme::Json, digest)),
+            ToPublisher::RecordDigest(digest) => {
+                peer.digest = Some((DigestScheme::Records, digest))
+            }
             ToPublisher::Stored(_) | ToPublisher::Unsaved { .. } => {}
             ToPublisher::Enrollment(enrollment) => {
                 let key = PublicKey(peer.link.get_peer_key());
@@ -282,27 +340,39 @@ impl Publisher {
                     state.enrollments.insert(key, *enrollment);
                 }
             }
-            ToPublisher::Fetch => {
-                let (fetches, _) = peer.transfers.get_or_insert_with(|| {
-                    let fetches = Arc::new(Notify::new());
-                    let transfers = self
-                        .clone()
-                        .serve_fetches(peer.link.clone(), fetches.clone());
-                    (
-                        fetches,
-                        AbortOnDropHandle::new(self.runtime.spawn(transfers)),
-                    )
-                });
-                fetches.notify_one();
-            }
+            ToPublisher::Fetch => self.start_transfer(peer, None),
+            ToPublisher::FetchChange { base_hash } => self.start_transfer(peer, Some(base_hash)),
         }
     }
 
-    async fn serve_fetches(self: Arc<Self>, link: Link, fetches: Arc<Notify>) {
-        loop {
-            fetches.notified().await;
-            let json = self.encode_part(PublicKey(link.get_peer_key())).await;
-            send_chunks(&link, json.unwrap_or_default()).await;
+    fn start_transfer(self: &Arc<Self>, peer: &mut Peer, base_hash: Option<Hash>) {
+        let (fetches, _) = peer.transfers.get_or_insert_with(|| {
+            let (sender, fetches) = watch::channel(None);
+            let transfers = self.clone().serve_fetches(peer.link.clone(), fetches);
+            (
+                sender,
+                AbortOnDropHandle::new(self.runtime.spawn(transfers)),
+            )
+        });
+        fetches.send_replace(base_hash);
+    }
+
+    async fn serve_fetches(
+        self: Arc<Self>,
+        link: Link,
+        mut fetches: watch::Receiver<Option<Hash>>,
+    ) {
+        let key = PublicKey(link.get_peer_key());
+        while fetches.changed().await.is_ok() {
+            let base_hash = *fetches.borrow_and_update();
+            match base_hash {
+                None => send_chunks(&link, self.encode_part(key).await).await,
+                Some(base_hash) => {
+                    if let Some(change) = self.create_change(key, base_hash).await {
+                        send_chunks(&link, change.into_chunks(CHUNK_BYTES)).await;
+                    }
+                }
+            }
             tokio::time::sleep(MIN_TRANSFER_INTERVAL).await;
         }
     }
@@ -312,25 +382,34 @@ impl Publisher {
     }
 }
 
-pub(crate) async fn send_chunks(link: &Link, json: Bytes) {
-    for offset in (0..json.len()).step_by(CHUNK_BYTES) {
-        let end = json.len().min(offset + CHUNK_BYTES);
-        let chunk = ToSubscriber::Chunk {
-            offset: offset as u64,
-            bytes: json.slice(offset..end),
-            is_last: end == json.len(),
-        };
-        send_message(link, &chunk);
-        link.wait_until_drained().await;
+/// Sends the concatenation of `pieces`.
+pub(crate) async fn send_chunks(link: &Link, pieces: impl IntoIterator<Item = Bytes>) {
+    let (mut pieces, mut offset) = (pieces.into_iter().peekable(), 0);
+    while let Some(mut piece) = pieces.next() {
+        while !piece.is_empty() {
+            let bytes = piece.split_to(piece.len().min(CHUNK_BYTES));
+            let length = bytes.len() as u64;
+            let is_last = piece.is_empty() && pieces.peek().is_none();
+            send_message(
+                link,
+                &ToSubscriber::Chunk {
+                    offset,
+                    bytes,
+                    is_last,
+                },
+            );
+            offset += length;
+            link.wait_until_drained().await;
+        }
     }
 }
 
 fn load_publication(installer: &Installer, data_directory: &Path) -> Result<Option<Publication>> {
-    let Some(signatures) = Signatures::load(data_directory)? else {
+    let Some(signatures) = Signatures::load(DigestScheme::Json, data_directory)? else {
         return Ok(None);
     };
     let manifest = installer.get_manifest();
     let registry_keys = RegistryKeys::load(&installer.registry_keys_path)?;
-    signatures.verify(manifest.get_document(), &registry_keys, None)?;
-    Ok(Some(Publication::new(manifest, signatures)))
+    signatures.verify(DigestScheme::Json, &manifest, &registry_keys, None)?;
+    Ok(Some(Publication::new(manifest, Some(signatures), None)))
 }

@@ -2,7 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, Weak},
+    sync::{Arc, Mutex},
 };
 
 use anyhow::{Result, anyhow};
@@ -10,18 +10,20 @@ use frostproof_node::ReloadSignal;
 use frostproof_protocol::Manifest;
 use frostproof_provision::{
     ManifestUpdate,
-    publication::{ContentDigest, EditionDigest, RegistryKeys},
+    publication::{DigestScheme, RegistryKeys},
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
-type CachedDigest = (Weak<Manifest>, EditionDigest);
-type Delivery = (Arc<Manifest>, oneshot::Sender<Result<()>>);
+/// Kept until the next reload, so that no thread that serves requests drops its last reference.
+type ReplacedManifest = Arc<Mutex<Option<Arc<Manifest>>>>;
+type Delivery = (Arc<Manifest>, DigestScheme, oneshot::Sender<Result<()>>);
 
 /// The driver finishes one reload before it waits for the next.
 pub struct Reloads {
     signal: ReloadSignal,
     deliveries: mpsc::Receiver<Delivery>,
     installer: Installer,
+    replaced: ReplacedManifest,
 }
 
 /// The node's manifest, and the way to replace it.
@@ -32,12 +34,12 @@ pub struct Installer {
     /// The last serial that reached the node's files, while the loaded edition is in none of them.
     restart_serial: watch::Sender<Option<u64>>,
     deliveries: mpsc::Sender<Delivery>,
-    digest_cache: Arc<Mutex<Option<CachedDigest>>>,
 }
 
 pub struct Reload {
     pub update: ManifestUpdate,
     manifest: watch::Sender<Arc<Manifest>>,
+    replaced: ReplacedManifest,
     result_sender: Option<oneshot::Sender<Result<()>>>,
 }
 
@@ -54,12 +56,12 @@ impl Reloads {
             manifest,
             restart_serial: watch::Sender::new(None),
             deliveries: sender,
-            digest_cache: Arc::default(),
         };
         Self {
             signal,
             deliveries,
             installer,
+            replaced: Arc::default(),
         }
     }
 
@@ -74,7 +76,8 @@ impl Reloads {
             delivery = self.deliveries.recv() => delivery,
         };
         let mut reload = self.start_reload();
-        if let Some((manifest, result_sender)) = delivery {
+        if let Some((manifest, scheme, result_sender)) = delivery {
+            reload.update.is_incremental = scheme == DigestScheme::Records;
             reload.update.delivered = Some(manifest);
             reload.result_sender = Some(result_sender);
         }
@@ -95,8 +98,10 @@ impl Reloads {
             update: ManifestUpdate {
                 current: self.installer.get_manifest(),
                 delivered: None,
+                is_incremental: false,
             },
             manifest: self.installer.manifest.clone(),
+            replaced: self.replaced.clone(),
             result_sender: None,
         }
     }
@@ -106,7 +111,8 @@ impl Reload {
     pub fn finish(self, result: Result<Arc<Manifest>>) {
         let result = result.map(|manifest| {
             let serial = manifest.get_document().serial;
-            self.manifest.send_replace(manifest);
+            let replaced = self.manifest.send_replace(manifest);
+            *self.replaced.lock().expect("dropping does not panic") = Some(replaced);
             tracing::info!(serial, "reloaded");
         });
         if let Err(error) = &result {
@@ -129,15 +135,6 @@ impl Installer {
         self.manifest.borrow().get_document().serial
     }
 
-    /// Blocks while it hashes `manifest`, once for each loaded one.
-    pub(crate) fn compute_digest(&self, manifest: &Arc<Manifest>) -> EditionDigest {
-        let mut cache = self.digest_cache.lock().expect("hashing does not panic");
-        let (hashed, document) = (Arc::downgrade(manifest), manifest.get_document());
-        cache.take_if(|(cached, _)| !cached.ptr_eq(&hashed));
-        let hash_document = || EditionDigest::new(document, ContentDigest::compute(document));
-        cache.get_or_insert_with(|| (hashed, hash_document())).1
-    }
-
     /// Returns the serial of the last loaded edition that survives a restart.
     pub(crate) fn get_saved_serial(&self) -> u64 {
         // Read first, since `restart_serial` is set before the manifest changes.
@@ -154,10 +151,14 @@ impl Installer {
     }
 
     /// Returns once the driver has stored and loaded `manifest`, whose signature is verified.
-    pub(crate) async fn install_manifest(&self, manifest: Arc<Manifest>) -> Result<()> {
+    pub(crate) async fn install_manifest(
+        &self,
+        manifest: Arc<Manifest>,
+        scheme: DigestScheme,
+    ) -> Result<()> {
         let create_error = || anyhow!("the node is stopping");
         let (sender, result) = oneshot::channel();
-        (self.deliveries.send((manifest, sender)).await).map_err(|_| create_error())?;
+        (self.deliveries.send((manifest, scheme, sender)).await).map_err(|_| create_error())?;
         result.await.map_err(|_| create_error())?
     }
 }

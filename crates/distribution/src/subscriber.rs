@@ -12,8 +12,8 @@ use std::{
 use anyhow::{Context, Result};
 use frostproof_protocol::{Manifest, ManifestDocument, PublicKey, json::parse_json};
 use frostproof_provision::{
-    EnrollmentFile,
-    publication::{ContentDigest, EditionDigest, RegistryKeys, SignedManifest},
+    EnrollmentFile, SignedChange,
+    publication::{ContentDigest, DigestScheme, EditionDigest, RegistryKeys, SignedManifest},
 };
 use frostproof_transport::{Link, LinkEvent, LinkId, LinkVersion};
 use tokio::{
@@ -38,6 +38,8 @@ pub struct Subscriber {
     recipient: Recipient,
     state: Mutex<State>,
     offer_received: Notify,
+    /// Notified of each new link that needs [`Digests::json`].
+    digest_needed: Notify,
 }
 
 enum Recipient {
@@ -54,17 +56,36 @@ struct State {
     /// The links to gateways.
     links: BTreeMap<LinkId, Link>,
     /// The last offer of each link, and the time from which it is tried.
-    offers: BTreeMap<LinkId, (Offer, Instant)>,
+    offers: BTreeMap<LinkId, ((DigestScheme, Offer), Instant)>,
     transfer: Option<Transfer>,
-    /// Of the last edition that was hashed.
-    digest: Option<EditionDigest>,
+    digests: Digests,
     /// Only a gateway reports them.
     files: Option<GatewayFiles>,
 }
 
+/// Of the last edition that was hashed.
+#[derive(Clone, Copy, Default)]
+struct Digests {
+    records: Option<EditionDigest>,
+    /// Computed only for a gateway of release 0.3.0.
+    json: Option<EditionDigest>,
+}
+
+impl Digests {
+    fn compute(manifest: &Manifest, needs_json: bool) -> Self {
+        let compute_digest = |scheme: DigestScheme| {
+            EditionDigest::new(manifest.get_document(), scheme.hash_manifest(manifest))
+        };
+        Self {
+            records: Some(compute_digest(DigestScheme::Records)),
+            json: needs_json.then(|| compute_digest(DigestScheme::Json)),
+        }
+    }
+}
+
 struct Transfer {
     link_id: LinkId,
-    json: Vec<u8>,
+    bytes: Vec<u8>,
     max_bytes: u64,
     result_sender: oneshot::Sender<Vec<u8>>,
 }
@@ -100,6 +121,7 @@ impl Subscriber {
             recipient,
             state: Mutex::default(),
             offer_received: Notify::new(),
+            digest_needed: Notify::new(),
         });
         tokio::spawn(subscriber.clone().process_offers());
         manifests.mark_changed();
@@ -108,13 +130,16 @@ impl Subscriber {
             while let Ok(()) = tokio::select! {
                 result = manifests.changed() => result,
                 result = restart_serials.changed() => result,
+                () = reporter.digest_needed.notified() => Ok(()),
             } {
-                let installer = reporter.installer.clone();
-                let hashing = move || installer.compute_digest(&installer.get_manifest());
-                let digest = spawn_blocking(hashing).await.ok();
+                let manifest = reporter.installer.get_manifest();
+                let needs_json = (reporter.lock_state().links.values())
+                    .any(|link| link.get_version() < LinkVersion::V4);
+                let hashing = move || Digests::compute(&manifest, needs_json);
+                let digests = spawn_blocking(hashing).await.unwrap_or_default();
                 let mut state = reporter.lock_state();
-                state.digest = digest;
-                (state.links.values()).for_each(|link| reporter.report_serial(link, digest));
+                state.digests = digests;
+                (state.links.values()).for_each(|link| reporter.report_serial(link, digests));
             }
         });
         subscriber
@@ -131,7 +156,10 @@ impl Subscriber {
                 {
                     let mut state = self.lock_state();
                     state.links.insert(link.get_id(), link.clone());
-                    self.report_serial(link, state.digest);
+                    self.report_serial(link, state.digests);
+                    if link.get_version() < LinkVersion::V4 {
+                        self.digest_needed.notify_one();
+                    }
                     send_files(link, &state.files);
                     self.send_enrollment(link.clone());
                 }
@@ -164,13 +192,17 @@ impl Subscriber {
 
     /// No serial precedes its digest, or a gateway would count another edition as its own meanwhile.
     /// An outdated `digest` sends nothing, since the task that replaces it reports on every link.
-    fn report_serial(&self, link: &Link, digest: Option<EditionDigest>) {
+    fn report_serial(&self, link: &Link, digests: Digests) {
         let serial = self.installer.get_saved_serial();
         let running_serial = self.installer.get_serial();
+        let (digest, create_message): (_, fn(_) -> _) = match link.get_version() {
+            LinkVersion::V3 => (digests.json, ToPublisher::Digest),
+            LinkVersion::V4 => (digests.records, ToPublisher::RecordDigest),
+        };
         let Some(digest) = digest.filter(|digest| digest.serial == running_serial) else {
             return;
         };
-        send_message(link, &ToPublisher::Digest(digest));
+        send_message(link, &create_message(digest));
         if running_serial > serial {
             send_message(
                 link,
@@ -198,13 +230,15 @@ impl Subscriber {
 
     fn handle_message(&self, link_id: LinkId, message: ToSubscriber) {
         let mut state = self.lock_state();
-        match message {
-            ToSubscriber::Offer(offer) => {
-                if state.links.contains_key(&link_id) {
-                    state.offers.insert(link_id, (offer, Instant::now()));
-                    self.offer_received.notify_one();
-                }
+        let mut add_offer = |scheme, offer| {
+            if state.links.contains_key(&link_id) {
+                (state.offers).insert(link_id, ((scheme, offer), Instant::now()));
+                self.offer_received.notify_one();
             }
+        };
+        match message {
+            ToSubscriber::Offer(offer) => add_offer(DigestScheme::Json, offer),
+            ToSubscriber::RecordOffer(offer) => add_offer(DigestScheme::Records, offer),
             ToSubscriber::Chunk {
                 offset,
                 bytes,
@@ -212,14 +246,14 @@ impl Subscriber {
             } => {
                 // Another offset belongs to the rest of a transfer that has timed out.
                 let Some(mut transfer) = state.transfer.take_if(|transfer| {
-                    transfer.link_id == link_id && transfer.json.len() as u64 == offset
+                    transfer.link_id == link_id && transfer.bytes.len() as u64 == offset
                 }) else {
                     return;
                 };
-                transfer.json.extend_from_slice(&bytes);
+                transfer.bytes.extend_from_slice(&bytes);
                 if is_last {
-                    let _ = transfer.result_sender.send(transfer.json);
-                } else if transfer.json.len() as u64 <= transfer.max_bytes {
+                    let _ = transfer.result_sender.send(transfer.bytes);
+                } else if transfer.bytes.len() as u64 <= transfer.max_bytes {
                     state.transfer = Some(transfer);
                 }
             }
@@ -228,16 +262,16 @@ impl Subscriber {
 
     async fn process_offers(self: Arc<Self>) {
         loop {
-            let (link, offer) = self.wait_for_offer().await;
+            let (link, (scheme, offer)) = self.wait_for_offer().await;
             // Boxed, so that thousands of idle signers do not each hold this future's state.
-            if let Err(error) = Box::pin(self.accept_offer(&link, &offer)).await
+            if let Err(error) = Box::pin(self.accept_offer(&link, scheme, &offer)).await
                 && !matches!(&self.recipient, Recipient::Gateway(publisher) if publisher.ignores_offers())
             {
                 let (gateway_key, error) = (PublicKey(link.get_peer_key()), format!("{error:#}"));
                 tracing::warn!(%gateway_key, error, "cannot install the offered manifest");
                 let mut state = self.lock_state();
                 if state.links.contains_key(&link.get_id()) {
-                    let retry = (offer, Instant::now() + RETRY_DELAY);
+                    let retry = ((scheme, offer), Instant::now() + RETRY_DELAY);
                     state.offers.entry(link.get_id()).or_insert(retry);
                 }
             }
@@ -245,7 +279,7 @@ impl Subscriber {
     }
 
     /// Takes the offer that has been due for the longest time.
-    async fn wait_for_offer(&self) -> (Link, Offer) {
+    async fn wait_for_offer(&self) -> (Link, (DigestScheme, Offer)) {
         loop {
             let next_due_at = {
                 let mut state = self.lock_state();
@@ -269,12 +303,21 @@ impl Subscriber {
         }
     }
 
-    pub(crate) async fn accept_offer(&self, link: &Link, offer: &Offer) -> Result<()> {
+    pub(crate) async fn accept_offer(
+        &self,
+        link: &Link,
+        scheme: DigestScheme,
+        offer: &Offer,
+    ) -> Result<()> {
         let header: ManifestDocument = parse_json(&offer.header_json)?;
         let current = self.installer.get_manifest();
         let loaded_serial = current.get_document().serial;
         let (signer_key, held_signature) = match &self.recipient {
-            Recipient::Gateway(publisher) if publisher.ignores_offers() => return Ok(()),
+            Recipient::Gateway(publisher)
+                if publisher.ignores_offers() || scheme != DigestScheme::Json =>
+            {
+                return Ok(());
+            }
             Recipient::Gateway(publisher) => {
                 (None, publisher.get_published_signature(header.serial))
             }
@@ -299,42 +342,65 @@ impl Subscriber {
             if held_signature.and_then(find_key_index) >= find_key_index(signature) {
                 return Ok(());
             }
-            let json = self.fetch_part(link, offer).await?;
+            let json = self.fetch_part(link, offer, ToPublisher::Fetch).await?;
             let signature = publisher
                 .install_offered_edition(json, registry_keys)
                 .await?;
             send_message(link, &ToPublisher::Stored(signature));
             return Ok(());
         }
-        let reuse = move || reuse_content(header, &current, signature.content);
+        let base = current.clone();
+        let reuse = move || reuse_content(header, &base, scheme, signature.content);
         let manifest = match spawn_blocking(reuse).await?? {
             Some(manifest) => manifest,
             None => {
-                let json = self.fetch_part(link, offer).await?;
-                let verify = move || {
-                    anyhow::Ok(
-                        parse_json::<SignedManifest>(&json)?.verify(&registry_keys, signer_key)?,
-                    )
+                let request = match scheme {
+                    DigestScheme::Json => ToPublisher::Fetch,
+                    DigestScheme::Records => ToPublisher::FetchChange {
+                        base_hash: current.get_content_digest().0,
+                    },
                 };
-                spawn_blocking(verify).await??.0
+                let bytes = self.fetch_part(link, offer, request).await?;
+                let verify = move || {
+                    let (base, keys) = (Some(&*current), &registry_keys);
+                    anyhow::Ok(match scheme {
+                        DigestScheme::Json => {
+                            (parse_json::<SignedManifest>(&bytes)?
+                                .verify(base, keys, signer_key)?)
+                            .0
+                        }
+                        DigestScheme::Records => {
+                            SignedChange::decode(&bytes)?.verify(base, keys, signer_key)?
+                        }
+                    })
+                };
+                spawn_blocking(verify).await??
             }
         };
-        self.installer.install_manifest(Arc::new(manifest)).await
+        self.installer
+            .install_manifest(Arc::new(manifest), scheme)
+            .await
     }
 
-    async fn fetch_part(&self, link: &Link, offer: &Offer) -> Result<Vec<u8>> {
+    async fn fetch_part(
+        &self,
+        link: &Link,
+        offer: &Offer,
+        request: ToPublisher,
+    ) -> Result<Vec<u8>> {
         let content_bytes = offer.signature.content.size_bytes;
         let (result_sender, result) = oneshot::channel();
         self.lock_state().transfer = Some(Transfer {
             link_id: link.get_id(),
-            json: Vec::new(),
-            // An extract's signature is less than three times as long as its signer's entry.
+            bytes: Vec::new(),
+            // An extract's signature is less than three times as long as its signer's entry,
+            // and a change's splices are shorter than its entries.
             max_bytes: content_bytes
                 .saturating_mul(4)
-                .saturating_add(offer.header_json.len() as u64),
+                .saturating_add(2 * offer.header_json.len() as u64),
             result_sender,
         });
-        send_message(link, &ToPublisher::Fetch);
+        send_message(link, &request);
         let duration = TRANSFER_START_TIMEOUT
             + Duration::from_secs(content_bytes / MIN_TRANSFER_BYTES_PER_SECOND);
         let result = timeout(duration, result).await;
@@ -361,16 +427,12 @@ fn send_files(link: &Link, files: &Option<GatewayFiles>) {
 fn reuse_content(
     header: ManifestDocument,
     current: &Manifest,
+    scheme: DigestScheme,
     expected: ContentDigest,
 ) -> Result<Option<Manifest>> {
-    let current = current.get_document();
-    if ContentDigest::compute(current) != expected {
+    if scheme.hash_manifest(current) != expected {
         return Ok(None);
     }
-    Ok(Some(Manifest::new(ManifestDocument {
-        requesters: current.requesters.clone(),
-        signers: current.signers.clone(),
-        groups: current.groups.clone(),
-        ..header
-    })?))
+    let document = current.get_document().get_content().to_document(&header);
+    Ok(Some(Manifest::with_base(document, Some(current))?))
 }

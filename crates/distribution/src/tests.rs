@@ -6,12 +6,12 @@ use frostproof_dealer::{DealerOptions, Deployment};
 use frostproof_node::ReloadSignal;
 use frostproof_protocol::{Manifest, ManifestDocument, PublicKey, SigningKey, get_public_key};
 use frostproof_provision::{
-    Extractor,
-    publication::{RegistryKeys, Signatures},
+    Extractor, SignedChange,
+    publication::{DigestScheme, RegistryKeys, Signatures},
 };
 use frostproof_transport::{
-    Identity, Link, LinkEvent, LinkOptions, ListenerGuard, TaskGuard, TcpConnector, spawn_dialer,
-    spawn_listener,
+    Identity, Link, LinkEvent, LinkOptions, LinkVersion, ListenerGuard, TaskGuard, TcpConnector,
+    spawn_dialer, spawn_listener,
 };
 use tokio::{
     sync::{mpsc, watch},
@@ -20,7 +20,7 @@ use tokio::{
 
 use crate::{
     Publisher, Reloads, Subscriber,
-    message::{ToPublisher, ToSubscriber, decode_frame, send_message},
+    message::{Offer, ToPublisher, ToSubscriber, decode_frame, send_message},
     publication::Publication,
     publisher::send_chunks,
 };
@@ -43,7 +43,24 @@ fn extract_first_signer(deployment: &Deployment) -> ManifestDocument {
 
 fn sign_edition(deployment: &Deployment, key: &SigningKey) -> Publication {
     let manifest = Arc::new(deployment.to_manifest());
-    Publication::new(manifest.clone(), Signatures::sign(&manifest, key))
+    Publication::new(
+        manifest.clone(),
+        Some(Signatures::sign(&manifest, key)),
+        None,
+    )
+}
+
+fn sign_incremental_edition(deployment: &Deployment, key: &SigningKey) -> Publication {
+    let manifest = Arc::new(deployment.to_manifest());
+    let signatures = Signatures::sign_with_scheme(DigestScheme::Records, &manifest, key);
+    Publication::new(manifest, None, Some(signatures))
+}
+
+fn create_json_offer(publication: &Publication, recipient: &PublicKey) -> Offer {
+    match publication.create_offer(recipient, 0, LinkVersion::V3) {
+        Some(ToSubscriber::Offer(offer)) => offer,
+        _ => panic!("expected an offer that release 0.3.0 reads"),
+    }
 }
 
 /// `signer-0`, with one group and serial 1.
@@ -151,20 +168,20 @@ impl Gateway {
     }
 
     fn send_offer(&self, publication: &Publication, recipient: &PublicKey) {
-        let offer = publication.create_offer(recipient, 0).unwrap();
-        send_message(&self.link, &ToSubscriber::Offer(offer));
+        let offer = publication.create_offer(recipient, 0, LinkVersion::V4);
+        send_message(&self.link, &offer.unwrap());
     }
 
     async fn expect_message(&mut self, expected: ToPublisher) {
         assert_eq!(self.receive_message().await, expected);
     }
 
-    /// Skips the `Digest` before `Loaded`.
+    /// Skips the `RecordDigest` before `Loaded`.
     async fn receive_message(&mut self) -> ToPublisher {
         loop {
             match timeout(TIMEOUT, self.events.recv()).await {
                 Ok(Some(LinkEvent::Frame(_, frame))) => match decode_frame(&frame) {
-                    Some(ToPublisher::Digest(_)) => {}
+                    Some(ToPublisher::RecordDigest(_)) => {}
                     message => return message.unwrap(),
                 },
                 other => panic!("expected a frame, got {other:?}"),
@@ -247,7 +264,70 @@ async fn gateway_that_lies_or_stalls_only_delays_an_edition() {
         for (gateway, answer) in [(&mut faulty, answer), (&mut honest, part.clone())] {
             gateway.send_offer(&publication, &own_key);
             gateway.expect_message(ToPublisher::Fetch).await;
-            send_chunks(&gateway.link, answer).await;
+            send_chunks(&gateway.link, [answer]).await;
+        }
+        signer.expect_delivery(&edition).await;
+    }
+}
+
+#[tokio::test]
+async fn signer_fetches_only_the_change_and_takes_no_forged_one() {
+    let edition = generate_edition(2, 2);
+    let publication = sign_incremental_edition(&edition, &edition.registry_key);
+    let [own_key, other_key] = [0, 1].map(|index| edition.document.signers[index].key);
+    assert!(
+        publication
+            .create_offer(&own_key, 0, LinkVersion::V3)
+            .is_none()
+    );
+    let first = generate_edition(1, 1);
+    let base_hash = Manifest::new(extract_first_signer(&first))
+        .unwrap()
+        .get_content_digest()
+        .0;
+    let bases = [Arc::new(Publication::new(
+        Arc::new(first.to_manifest()),
+        None,
+        None,
+    ))];
+    let create_change = |publication: &Publication, key, bases| {
+        publication.create_change(key, base_hash, bases).unwrap()
+    };
+    let create_valid_change = || create_change(&publication, &own_key, &bases);
+    assert_eq!(create_valid_change().change.count_records(), 1);
+
+    let mut altered = generate_edition(2, 2);
+    altered.document.groups[0].retired = true;
+    let altered = sign_incremental_edition(&altered, &edition.gateway_keys[0]);
+    for (forged, valid) in [
+        (
+            create_change(&altered, &own_key, &bases),
+            create_valid_change(),
+        ),
+        (
+            SignedChange {
+                signature: create_valid_change().signature,
+                ..create_change(&altered, &own_key, &bases)
+            },
+            create_valid_change(),
+        ),
+        // The honest gateway has no base here.
+        (
+            create_change(&publication, &other_key, &bases),
+            create_change(&publication, &own_key, &[]),
+        ),
+    ] {
+        let mut signer = Signer::start();
+        let (mut faulty, mut honest) = (
+            signer.connect_gateway().await,
+            signer.connect_gateway().await,
+        );
+        for (gateway, answer) in [(&mut faulty, forged), (&mut honest, valid)] {
+            gateway.send_offer(&publication, &own_key);
+            gateway
+                .expect_message(ToPublisher::FetchChange { base_hash })
+                .await;
+            send_chunks(&gateway.link, answer.into_chunks(100)).await;
         }
         signer.expect_delivery(&edition).await;
     }
@@ -266,11 +346,9 @@ async fn forged_foreign_and_old_offers_are_not_delivered() {
         (9, &edition.registry_key, &other_key),
         (1, &edition.registry_key, &own_key),
     ] {
-        let offer = sign_edition(&generate_edition(1, serial), key)
-            .create_offer(recipient, 0)
-            .unwrap();
+        let offer = create_json_offer(&sign_edition(&generate_edition(1, serial), key), recipient);
         tokio::select! {
-            result = signer.subscriber.accept_offer(&gateway.link, &offer) => assert_eq!(result.is_ok(), serial == 1),
+            result = signer.subscriber.accept_offer(&gateway.link, DigestScheme::Json, &offer) => assert_eq!(result.is_ok(), serial == 1),
             _ = signer.reloads.wait_for_reload() => panic!("serial {serial} was delivered"),
         }
     }
@@ -290,7 +368,9 @@ async fn gateway_replaces_its_signatures_only_with_those_of_a_later_registry_key
     fs::write(RegistryKeys::get_path(&key_file), lines.concat()).unwrap();
     let [old_signatures, new_signatures] =
         registry_keys.map(|key| Signatures::sign(&manifest, key));
-    old_signatures.save(directory.path()).unwrap();
+    old_signatures
+        .save(DigestScheme::Json, directory.path())
+        .unwrap();
     let mut reloads = Reloads::new(
         ReloadSignal::install(),
         &key_file,
@@ -309,7 +389,7 @@ async fn gateway_replaces_its_signatures_only_with_those_of_a_later_registry_key
     let new_part = publication.encode_part(&recipient).unwrap();
     peer.send_offer(&publication, &recipient);
     peer.expect_message(ToPublisher::Fetch).await;
-    send_chunks(&peer.link, new_part.clone()).await;
+    send_chunks(&peer.link, [new_part.clone()]).await;
     // Different tasks send these, so their order varies.
     let messages = [peer.receive_message().await, peer.receive_message().await];
     assert!(messages.contains(&ToPublisher::Loaded { serial: 1 }));
@@ -317,15 +397,13 @@ async fn gateway_replaces_its_signatures_only_with_those_of_a_later_registry_key
     assert_eq!(publisher.encode_part(recipient).await, Some(new_part));
 
     // Nothing answers a fetch, so `accept_offer` succeeds only if it ignores the old signatures.
-    let old_offer = sign_edition(&edition, &edition.registry_key)
-        .create_offer(&recipient, 1)
-        .unwrap();
+    let old_offer = create_json_offer(&sign_edition(&edition, &edition.registry_key), &recipient);
     subscriber
-        .accept_offer(&peer.link, &old_offer)
+        .accept_offer(&peer.link, DigestScheme::Json, &old_offer)
         .await
         .unwrap();
     assert_eq!(
-        Signatures::load(directory.path()).unwrap(),
+        Signatures::load(DigestScheme::Json, directory.path()).unwrap(),
         Some(new_signatures)
     );
 }

@@ -136,8 +136,11 @@ impl Fixture {
             gateways: Vec::new(),
             coordinators: (0..2).map(create_coordinator).collect(),
             requesters: Vec::new(),
-            signers: (0..signer_count).map(create_signer).collect(),
-            groups: (0..group_count).map(create_group).collect(),
+            signers: (0..signer_count)
+                .map(create_signer)
+                .map(Into::into)
+                .collect(),
+            groups: (0..group_count).map(create_group).map(Into::into).collect(),
         };
         enroll_signers(&mut document);
         Self {

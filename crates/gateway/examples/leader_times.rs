@@ -63,12 +63,15 @@ impl Benchmark {
             .get_document()
             .clone();
         let requester: Name = "client".parse().unwrap();
-        document.requesters.push(RequesterEntry {
-            name: requester.clone(),
-            key: get_public_key(&derive_node_key(&requester)),
-            retired: false,
-            former_gateway: None,
-        });
+        document.requesters.push(
+            RequesterEntry {
+                name: requester.clone(),
+                key: get_public_key(&derive_node_key(&requester)),
+                retired: false,
+                former_gateway: None,
+            }
+            .into(),
+        );
         for group in &mut document.groups {
             group.requesters.push(requester.clone());
             group.group_key = get_public_key(&derive_node_key(&group.id));

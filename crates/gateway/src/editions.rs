@@ -1,35 +1,64 @@
 //! Decides which editions of the manifest a gateway proposes, and which committed ones it runs.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, io, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use frostproof_distribution::GatewayFiles;
 use frostproof_protocol::{
-    EditionHeader, EditionRecords, GatewayEntry, Manifest, ManifestDocument, PublicKey, RecordKey,
-    RecordKind, Signature, Signed,
+    EditionHeader, GatewayEntry, Manifest, PublicKey, Signature, Signed,
     wire::{decode_message, encode_message},
 };
 use frostproof_provision::{
-    publication::{PartSignature, RegistryKeys, Signatures},
+    ChainedChange, IncrementalPublication,
+    publication::{DigestScheme, RegistryKeys, Signatures},
     validate_manifest_update,
 };
-use frostproof_store::{EditionCommands, StoredEdition};
+use frostproof_store::{BlobKey, EDITION_CHUNK_BYTES, EditionCommands, StoreReader, StoredEdition};
+
+use crate::edition_chain::{ChainExtension, read_committed_manifest};
 
 /// A manifest, with the registry's signatures unless it was installed by hand.
 #[derive(Clone)]
 pub struct Edition {
     pub manifest: Arc<Manifest>,
-    pub signatures: Option<Signatures>,
+    pub signatures: EditionSignatures,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct EditionSignatures {
+    /// With [`DigestScheme::Json`].
+    pub json: Option<Signatures>,
+    /// With [`DigestScheme::Records`], which makes the edition incremental.
+    pub records: Option<Signatures>,
     /// Of [`Manifest::build_edition_header`]. Release 0.3.0 makes none.
-    pub header_signature: Option<Signature>,
+    pub header: Option<Signature>,
+}
+
+impl EditionSignatures {
+    /// Malformed ones count as none.
+    fn read(stored: &StoredEdition<'_>) -> io::Result<Self> {
+        let bytes = stored.read_blob(BlobKey::Signatures)?.unwrap_or_default();
+        Ok(decode_message(&bytes).unwrap_or_default())
+    }
+
+    fn get_parts(&self) -> Option<&Signatures> {
+        self.records.as_ref().or(self.json.as_ref())
+    }
+
+    fn includes(&self, other: &Self) -> bool {
+        (other.json.is_none() || other.json == self.json)
+            && (other.records.is_none() || other.records == self.records)
+            && (other.header.is_none() || other.header == self.header)
+    }
 }
 
 impl From<Arc<Manifest>> for Edition {
     fn from(manifest: Arc<Manifest>) -> Self {
         Self {
             manifest,
-            signatures: None,
-            header_signature: None,
+            signatures: EditionSignatures::default(),
         }
     }
 }
@@ -39,39 +68,80 @@ impl Edition {
     /// `local_manifests`, which this gateway's files hold. The commit alone proves nothing, since the
     /// proposer's key may be stolen. The result has only signatures that verify.
     pub fn from_committed(
-        stored: &StoredEdition,
+        reader: &StoreReader,
         local_manifests: &[&Arc<Manifest>],
         registry_keys: frostproof_provision::Result<RegistryKeys>,
     ) -> Result<Self> {
-        let StoredEdition { head, records } = stored;
-        let local = (local_manifests.iter()).find(|manifest| manifest.get_digest() == head.digest);
-        let manifest = match local {
-            Some(manifest) => Arc::clone(manifest),
-            None => Arc::new(Manifest::new(ManifestDocument::from_records(records)?)?),
-        };
-        ensure!(
-            (manifest.get_document().serial, manifest.get_digest()) == (head.serial, head.digest),
-            "its records do not have the committed serial and digest"
-        );
-        let mut edition = Self::from(manifest);
-        edition.read_signatures(records);
-        let verification = match edition.signatures {
-            Some(_) => (registry_keys.map_err(Into::into)).and_then(|keys| edition.verify(&keys)),
+        let edition = reader.read_edition(|stored| {
+            let stored = stored.context("the store has lost it")?;
+            anyhow::Ok(Self {
+                manifest: read_committed_manifest(stored, local_manifests)?,
+                signatures: EditionSignatures::read(stored)?,
+            })
+        })?;
+        let is_local = (local_manifests.iter()).any(|local| Arc::ptr_eq(local, &edition.manifest));
+        // Either other signature covers all content, and the nodes that use the JSON hash it themselves.
+        let EditionSignatures {
+            records, header, ..
+        } = &edition.signatures;
+        let hashes_json = records.is_none() && header.is_none();
+        let verification = match edition.signatures.get_parts() {
+            Some(_) => (registry_keys.map_err(Into::into))
+                .and_then(|keys| edition.verify_signatures(&keys, hashes_json)),
             None => Err(anyhow!("the registry has not signed it")),
         };
-        match (verification, local) {
-            (Ok(()), _) => Ok(edition),
-            (Err(_), Some(_)) => Ok(edition.manifest.into()),
-            (Err(error), None) => {
+        match verification {
+            Ok(()) => Ok(edition),
+            Err(_) if is_local => Ok(edition.manifest.into()),
+            Err(error) => {
                 bail!("{error:#}, and this gateway's manifest file holds another edition")
             }
         }
     }
 
+    /// Returns the result of `publication`, unverified, or `None` unless it descends from one of `bases`.
+    pub fn from_publication(
+        publication: &IncrementalPublication,
+        header_signature: Option<Signature>,
+        bases: &[&Arc<Manifest>],
+    ) -> Result<Option<Self>> {
+        let found = (bases.iter()).find_map(|base| Some((*base, publication.find_changes(base)?)));
+        let Some((base, changes)) = found else {
+            return Ok(None);
+        };
+        let manifest = match changes {
+            [] => Arc::clone(base),
+            _ => {
+                let document = ChainedChange::apply_all(changes, base.get_document().clone())?;
+                Arc::new(Manifest::with_base(document, Some(base))?)
+            }
+        };
+        let signatures = EditionSignatures {
+            json: publication.json_signatures.clone(),
+            records: Some(publication.record_signatures.clone()),
+            header: header_signature,
+        };
+        Ok(Some(Self {
+            manifest,
+            signatures,
+        }))
+    }
+
     /// Verifies the signatures that are present.
     pub fn verify(&self, registry_keys: &RegistryKeys) -> Result<()> {
-        if let Some(signatures) = &self.signatures {
-            signatures.verify(self.manifest.get_document(), registry_keys, None)?;
+        self.verify_signatures(registry_keys, true)
+    }
+
+    fn verify_signatures(&self, registry_keys: &RegistryKeys, hashes_json: bool) -> Result<()> {
+        match &self.signatures.json {
+            Some(json) if hashes_json => {
+                json.verify(DigestScheme::Json, &self.manifest, registry_keys, None)?
+            }
+            Some(json) => json.verify_headers(self.manifest.get_document(), registry_keys, None)?,
+            None => {}
+        }
+        if let Some(records) = &self.signatures.records {
+            records.verify(DigestScheme::Records, &self.manifest, registry_keys, None)?;
         }
         if let Some(header) = self.build_signed_header() {
             registry_keys.verify_edition_header(&header)?;
@@ -81,56 +151,52 @@ impl Edition {
 
     pub fn build_signed_header(&self) -> Option<Signed<EditionHeader>> {
         Some(Signed {
-            signature: self.header_signature?,
+            signature: self.signatures.header?,
             body: self.manifest.build_edition_header(),
         })
     }
 
-    /// Returns `None` if `current` is this edition, and has its signatures.
-    pub fn create_commands(&self, current: Option<&StoredEdition>) -> Option<EditionCommands> {
-        let mut records = EditionRecords::from_iter(self.manifest.get_document().iter_records());
-        self.write_signatures(&mut records);
-        let is_committed = current.is_some_and(|current| {
-            current.head.digest == self.manifest.get_digest()
-                && (records.iter()).all(|(key, value)| current.records.get(key) == Some(value))
+    /// Returns `None` if `reader` has this edition with its signatures. If it has `running`, the
+    /// commands hold only the change from that.
+    pub fn create_commands(
+        &self,
+        reader: &StoreReader,
+        running: Option<&Arc<Manifest>>,
+    ) -> io::Result<Option<EditionCommands>> {
+        // A gateway that runs an edition does not notice if a stolen key has damaged the stored
+        // changes before it. So the two kinds of edition that follow a theft replace them all.
+        let base = running.filter(|running| {
+            self.signatures.get_parts().is_some()
+                && running
+                    .iter_stolen_keys()
+                    .eq(self.manifest.iter_stolen_keys())
         });
-        (!is_committed).then(|| EditionCommands::new(current, &self.manifest, &records))
-    }
-
-    fn write_signatures(&self, records: &mut EditionRecords) {
-        if let Some(signature) = &self.header_signature {
-            let key = RecordKey::new(RecordKind::HeaderSignature, "");
-            records.insert(key, encode_message(signature));
-        }
-        if let Some(signatures) = &self.signatures {
-            let parts = [&signatures.document]
-                .into_iter()
-                .chain(&signatures.extracts);
-            records.extend(self.iter_part_keys().zip(parts.map(encode_message)));
-        }
-    }
-
-    /// Malformed or incomplete signatures count as none.
-    fn read_signatures(&mut self, records: &EditionRecords) {
-        let parts: Option<Vec<PartSignature>> = (self.iter_part_keys())
-            .map(|key| decode_message(records.get(&key)?).ok())
-            .collect();
-        self.signatures = parts.map(|mut parts| {
-            let mut signatures = Signatures::from(parts.remove(0));
-            signatures.extracts = parts;
+        let signatures = encode_message(&self.signatures);
+        let chunks = Vec::from_iter(
             signatures
-        });
-        self.header_signature = (records.get(&RecordKey::new(RecordKind::HeaderSignature, "")))
-            .and_then(|value| decode_message(value).ok());
-    }
-
-    /// The keys of the whole manifest's signature, and then of each extract's.
-    fn iter_part_keys(&self) -> impl Iterator<Item = RecordKey> {
-        let extract_keys = (self.manifest.get_document().signers.iter())
-            .map(|signer| RecordKey::new(RecordKind::ExtractSignature, &signer.name));
-        [RecordKey::new(RecordKind::ManifestSignature, "")]
-            .into_iter()
-            .chain(extract_keys)
+                .chunks(EDITION_CHUNK_BYTES)
+                .map(Bytes::copy_from_slice),
+        );
+        reader.read_edition(|stored| {
+            let mut blobs = vec![(BlobKey::Signatures, chunks.clone())];
+            let mut deletes_others = false;
+            match stored.filter(|stored| {
+                stored.head.digest == self.manifest.get_digest()
+                    && read_committed_manifest(stored, running.as_slice()).is_ok()
+            }) {
+                Some(stored) if EditionSignatures::read(stored)?.includes(&self.signatures) => {
+                    return Ok(None);
+                }
+                Some(_) => {}
+                None => {
+                    let extension =
+                        ChainExtension::new(stored, base.map(|base| &**base), &self.manifest)?;
+                    blobs.extend(extension.blobs);
+                    deletes_others = extension.is_restart;
+                }
+            }
+            EditionCommands::new(stored, &self.manifest, blobs, deletes_others).map(Some)
+        })
     }
 }
 
@@ -185,8 +251,10 @@ impl FileReports {
 
     /// Fails if half or more of the edition's gateways report that they do not pin the key that has signed it.
     pub fn check_pinned_keys(&self, edition: &Edition) -> Result<()> {
-        let (document, Some(signatures)) = (edition.manifest.get_document(), &edition.signatures)
-        else {
+        let (document, Some(signatures)) = (
+            edition.manifest.get_document(),
+            edition.signatures.get_parts(),
+        ) else {
             return Ok(());
         };
         let is_signer = |key: &PublicKey| signatures.document.is_signed_by(document, key);
@@ -215,9 +283,9 @@ impl FileReports {
 #[cfg(test)]
 mod tests {
     use frostproof_evidence::fixture::{Fixture, derive_node_key};
-    use frostproof_protocol::{FormerGateway, RequesterEntry, get_public_key};
+    use frostproof_protocol::{FormerGateway, ManifestDocument, RequesterEntry, get_public_key};
     use frostproof_replication::AppliedPosition;
-    use frostproof_store::Store;
+    use frostproof_store::{Command, Store};
 
     use super::*;
 
@@ -241,7 +309,7 @@ mod tests {
         let document = ManifestDocument {
             serial,
             gateways: gateways.collect(),
-            requesters: requesters.collect(),
+            requesters: requesters.map(Into::into).collect(),
             ..Fixture::new(1, 3, 2, 3)
                 .manifest
                 .get_document()
@@ -254,30 +322,51 @@ mod tests {
         let key = derive_node_key(key_name);
         Edition {
             manifest: manifest.clone(),
-            signatures: Some(Signatures::sign(manifest, &key)),
-            header_signature: Some(Signed::sign(manifest.build_edition_header(), &key).signature),
+            signatures: EditionSignatures {
+                json: Some(Signatures::sign(manifest, &key)),
+                records: Some(Signatures::sign_with_scheme(
+                    DigestScheme::Records,
+                    manifest,
+                    &key,
+                )),
+                header: Some(Signed::sign(manifest.build_edition_header(), &key).signature),
+            },
         }
     }
 
-    fn commit_edition(edition: &Edition) -> StoredEdition {
-        let mut store = Store::create_in_memory();
-        let commands = edition
-            .create_commands(None)
-            .unwrap()
-            .into_sequence()
-            .collect();
-        let position = AppliedPosition {
-            index: 1,
-            metadata: Vec::new(),
-        };
-        store.apply_commands(commands, position).unwrap();
-        store.get_reader().read_edition().unwrap().unwrap()
+    #[derive(Default)]
+    struct Log(Vec<Command>);
+
+    impl Log {
+        fn replay(&self) -> StoreReader {
+            let mut store = Store::create_in_memory();
+            let position = AppliedPosition {
+                index: 1,
+                metadata: Vec::new(),
+            };
+            store.apply_commands(self.0.clone(), position).unwrap();
+            store.get_reader()
+        }
+
+        /// Returns the size of the commands.
+        fn append_edition(&mut self, edition: &Edition, running: Option<&Arc<Manifest>>) -> usize {
+            let commands = edition.create_commands(&self.replay(), running).unwrap();
+            let commands = Vec::from_iter(commands.unwrap().into_sequence());
+            self.0.extend(commands.clone());
+            commands.iter().map(|command| command.encode().len()).sum()
+        }
     }
 
-    fn load_edition(stored: &StoredEdition, local_manifests: &[&Arc<Manifest>]) -> Result<Edition> {
+    fn commit_edition(edition: &Edition) -> Log {
+        let mut log = Log::default();
+        log.append_edition(edition, None);
+        log
+    }
+
+    fn load_edition(log: &Log, local_manifests: &[&Arc<Manifest>]) -> Result<Edition> {
         let registry_key = get_public_key(&derive_node_key("registry"));
         let registry_keys = RegistryKeys::new("registry.pub".into(), vec![registry_key]);
-        Edition::from_committed(stored, local_manifests, Ok(registry_keys))
+        Edition::from_committed(&log.replay(), local_manifests, Ok(registry_keys))
     }
 
     #[test]
@@ -288,39 +377,103 @@ mod tests {
         assert_eq!(loaded.build_signed_header(), signed.build_signed_header());
         assert_eq!(loaded.signatures, signed.signatures);
 
-        let forged = sign_edition(&manifest, "intruder");
-        let forged_header = Edition {
-            header_signature: forged.header_signature,
-            ..signed.clone()
-        };
-        for edition in [forged, forged_header, manifest.clone().into()] {
-            let stored = commit_edition(&edition);
-            assert!(load_edition(&stored, &[&other]).is_err());
-            assert_eq!(
-                load_edition(&stored, &[&manifest]).unwrap().signatures,
-                None
-            );
+        let forged = sign_edition(&manifest, "intruder").signatures;
+        let valid = || signed.signatures.clone();
+        // They have this header, and other content.
+        let foreign = sign_edition(&build_manifest(2, &[0], &[1]), "registry").signatures;
+        for signatures in [
+            forged.clone(),
+            EditionSignatures {
+                header: forged.header,
+                ..valid()
+            },
+            EditionSignatures {
+                json: forged.json,
+                ..valid()
+            },
+            EditionSignatures {
+                records: forged.records,
+                ..valid()
+            },
+            EditionSignatures {
+                json: foreign.json,
+                ..Default::default()
+            },
+            EditionSignatures {
+                records: foreign.records,
+                ..Default::default()
+            },
+            EditionSignatures::default(),
+        ] {
+            let log = commit_edition(&Edition {
+                signatures,
+                ..signed.clone()
+            });
+            assert!(load_edition(&log, &[&other]).is_err());
+            let loaded = load_edition(&log, &[&manifest]).unwrap();
+            assert_eq!(loaded.signatures, EditionSignatures::default());
         }
 
-        let mut mislabeled = commit_edition(&signed);
-        mislabeled.head.digest = other.get_digest();
-        assert!(load_edition(&mislabeled, &[]).is_err());
-        (mislabeled.head.digest, mislabeled.head.serial) = (manifest.get_digest(), 3);
-        assert!(load_edition(&mislabeled, &[&manifest]).is_err());
+        for (label, local_manifests) in [
+            ((2, other.get_digest()), &[][..]),
+            ((3, manifest.get_digest()), &[&manifest]),
+        ] {
+            let mut mislabeled = commit_edition(&signed);
+            let Some(Command::CommitEdition { serial, digest, .. }) = mislabeled.0.last_mut()
+            else {
+                panic!("the commit is last");
+            };
+            (*serial, *digest) = label;
+            assert!(load_edition(&mislabeled, local_manifests).is_err());
+        }
     }
 
     #[test]
     fn only_new_signatures_commit_the_same_edition_again() {
         let manifest = build_manifest(2, &[0], &[]);
         let signed = sign_edition(&manifest, "registry");
-        let stored = commit_edition(&signed);
+        let reader = commit_edition(&signed).replay();
         for (edition, expected) in [
             (sign_edition(&manifest, "successor"), true),
             (signed, false),
             (manifest.into(), false),
         ] {
-            assert_eq!(edition.create_commands(Some(&stored)).is_some(), expected);
+            assert_eq!(
+                edition.create_commands(&reader, None).unwrap().is_some(),
+                expected
+            );
         }
+    }
+
+    #[test]
+    fn log_carries_each_change_and_any_gateway_loads_the_result() {
+        let mut document = build_manifest(1, &[0], &Vec::from_iter(1..=200))
+            .get_document()
+            .clone();
+        let mut manifests = vec![Arc::new(Manifest::new(document.clone()).unwrap())];
+        let mut log = Log::default();
+        let whole_bytes = log.append_edition(&sign_edition(&manifests[0], "registry"), None);
+        let mut restart_count = 0;
+        for serial in 2..=30 {
+            document.serial = serial;
+            for entry in &mut document.requesters[50..60] {
+                entry.name = format!("{}x", entry.name).parse().unwrap();
+            }
+            let manifest = Arc::new(Manifest::new(document.clone()).unwrap());
+            let size_bytes =
+                log.append_edition(&sign_edition(&manifest, "registry"), manifests.last());
+            restart_count += usize::from(size_bytes > whole_bytes / 4);
+            for local_manifests in [&[][..], &[&manifests[0]], &[manifests.last().unwrap()]] {
+                let loaded = load_edition(&log, local_manifests).unwrap().manifest;
+                assert_eq!(*loaded.get_document(), document);
+            }
+            manifests.push(manifest);
+        }
+        assert_eq!(restart_count, 2);
+        let first_key = BlobKey::Change(manifests[0].get_digest());
+        let first_change =
+            (log.replay()).read_edition(|stored| stored.unwrap().read_blob(first_key));
+        assert_eq!(first_change.unwrap(), None);
     }
 
     #[test]

@@ -11,6 +11,7 @@ mod context;
 mod dispatch;
 mod document;
 mod driver;
+mod edition_chain;
 mod editions;
 mod forwarding;
 mod gateway;
@@ -37,7 +38,7 @@ pub use driver::{
     recover_admin_token, repair_segments, restore_backup, restore_source, run, skip_witnesses,
     write_backup, write_backup_with,
 };
-pub use editions::{Edition, check_successor};
+pub use editions::{Edition, EditionSignatures, check_successor};
 pub use forwarding::{FollowerReport, FollowerToLeader, LeaderToFollower, RouteId};
 pub use frostproof_node::{Hooks, NoHooks};
 pub use frostproof_store::BackupSummary;

@@ -1,5 +1,7 @@
 //! Who belongs to a group, and each organization's acceptance of that.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +28,7 @@ pub struct GroupDescriptor {
 #[serde(deny_unknown_fields)]
 pub struct Member {
     pub identifier: Identifier,
-    pub organization: String,
+    pub organization: Arc<str>,
     pub operator_key: PublicKey,
     pub verifying_share: Point,
 }

@@ -10,6 +10,7 @@ pub mod json;
 mod manifest;
 mod names;
 mod package_builder;
+mod parallel;
 mod publisher;
 mod request;
 mod round;
@@ -26,12 +27,13 @@ pub use descriptor::{Enrollment, GroupDescriptor, MAX_MEMBER_COUNT, Member, Memb
 pub use ed25519_dalek::SigningKey;
 pub use encoding::{Canonical, DecodeError};
 pub use manifest::{
-    CoordinatorEntry, EditionHeader, EditionRecords, FormerGateway, GatewayEntry, Group,
+    Content, CoordinatorEntry, EditionChange, EditionHeader, FormerGateway, GatewayEntry, Group,
     GroupEntry, MANIFEST_VERSION, Manifest, ManifestDocument, ManifestError, MemberEntry, Peer,
-    RecordKey, RecordKind, RequesterEntry, Role, SignerEntry,
+    Record, RequesterEntry, Role, SignerEntry,
 };
 pub use names::{Name, NameError};
 pub use package_builder::PackageBuilder;
+pub use parallel::map_in_parallel;
 pub use publisher::{
     Claims, IMMUTABLE_CLAIM_NAMES, JobAuthorization, PossessionProof, PublisherRule,
     format_audience, format_bound_bearer, iter_immutable_claims,

@@ -62,9 +62,12 @@ impl fmt::Debug for Name {
 
 impl BorshDeserialize for Name {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        String::deserialize_reader(reader)?
-            .parse()
-            .map_err(io::Error::other)
+        // One more byte than a valid name has, so that a longer one is reported like any other.
+        let mut buffer = [0; MAX_NAME_BYTES + 1];
+        let length = (u32::deserialize_reader(reader)? as usize).min(buffer.len());
+        reader.read_exact(&mut buffer[..length])?;
+        let text = str::from_utf8(&buffer[..length]).map_err(io::Error::other)?;
+        text.parse().map_err(io::Error::other)
     }
 }
 

@@ -3,6 +3,7 @@
 use std::{
     collections::{HashMap, HashSet},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use frostproof_protocol::{
@@ -62,12 +63,17 @@ impl EnrollmentFile {
 
 /// Returns the groups of each signer, by signer index and then in the order of their ids.
 pub fn list_groups_by_signer(manifest: &Manifest) -> Vec<Vec<&Group>> {
+    sort_by_signer(manifest, manifest.get_groups().values())
+}
+
+fn sort_by_signer<'a>(
+    manifest: &Manifest,
+    groups: impl IntoIterator<Item = &'a Arc<Group>>,
+) -> Vec<Vec<&'a Group>> {
     let mut groups_by_signer = vec![Vec::new(); manifest.get_document().signers.len()];
-    for group in manifest.get_groups().values() {
-        for member in &group.descriptor.members {
-            let peer = manifest.get_peer(&member.operator_key);
-            let peer = peer.expect("every member is a listed signer");
-            groups_by_signer[peer.index].push(&**group);
+    for group in groups {
+        for index in &group.signer_indexes {
+            groups_by_signer[*index as usize].push(&**group);
         }
     }
     groups_by_signer
@@ -91,11 +97,18 @@ pub(crate) fn list_unenrolled_groups<'a>(
     enrollment: Option<&Signed<Enrollment>>,
     groups: &[&'a Group],
 ) -> Vec<&'a Group> {
-    let hashes = enrollment.map(|enrollment| &enrollment.body.descriptor_hashes);
-    let hashes: HashSet<_> = hashes.into_iter().flatten().collect();
+    let mut missing_hashes =
+        HashSet::<_>::from_iter(groups.iter().map(|group| &group.descriptor_hash));
+    for hash in (enrollment.iter()).flat_map(|enrollment| enrollment.body.descriptor_hashes.iter())
+    {
+        if missing_hashes.is_empty() {
+            break;
+        }
+        missing_hashes.remove(hash);
+    }
     let groups = groups.iter().copied();
     groups
-        .filter(|group| !hashes.contains(&group.descriptor_hash))
+        .filter(|group| missing_hashes.contains(&group.descriptor_hash))
         .collect()
 }
 
@@ -106,18 +119,17 @@ pub fn check_enrollments(manifest: &Manifest) -> Result<()> {
 
 /// Applies [`check_enrollments`] to the groups that `previous` lacks.
 pub fn check_new_enrollments(manifest: &Manifest, previous: Option<&Manifest>) -> Result<()> {
+    let mut new_groups = Vec::from_iter(manifest.iter_changed_groups(previous).filter(|group| {
+        previous.is_none_or(|edition| edition.get_group(group.get_id()).is_none())
+    }));
+    new_groups.sort_by_key(|group| group.get_id());
     let signers = manifest.get_document().signers.iter();
     let problems =
-        signers
-            .zip(list_groups_by_signer(manifest))
-            .filter_map(|(signer, mut groups)| {
-                groups.retain(|group| {
-                    previous.is_none_or(|edition| edition.get_group(group.get_id()).is_none())
-                });
-                let groups = list_unenrolled_groups(signer.enrollment.as_ref(), &groups);
-                let ids = summarize_names(groups.iter().map(|group| group.get_id()))?;
-                Some(format!("signer {} has not enrolled in {ids}", signer.name))
-            });
+        (signers.zip(sort_by_signer(manifest, new_groups))).filter_map(|(signer, groups)| {
+            let groups = list_unenrolled_groups(signer.enrollment.as_ref(), &groups);
+            let ids = summarize_names(groups.iter().map(|group| group.get_id()))?;
+            Some(format!("signer {} has not enrolled in {ids}", signer.name))
+        });
     check_all("missing enrollments", problems)
 }
 

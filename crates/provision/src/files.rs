@@ -138,21 +138,37 @@ pub(crate) fn read_optional_json<T: DeserializeOwned>(
 /// Returns the hash and the size of the compact JSON of `value`. Stored and signed hashes stay
 /// valid in a later release as long as each field that it adds is omitted at its default.
 pub(crate) fn hash_json(value: &impl Serialize) -> (Hash, u64) {
-    struct HashWriter(Sha256, u64);
-    impl Write for HashWriter {
-        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-            self.0.update(bytes);
-            self.1 += bytes.len() as u64;
-            Ok(bytes.len())
-        }
+    let mut writer = HashWriter::default();
+    write_compact_json(&mut writer, value).expect("every map has string keys");
+    writer.finish()
+}
 
-        fn flush(&mut self) -> io::Result<()> {
-            Ok(())
-        }
+pub(crate) fn write_compact_json(writer: impl Write, value: &impl Serialize) -> io::Result<()> {
+    let mut writer = io::BufWriter::with_capacity(1 << 16, writer);
+    serde_json::to_writer(&mut writer, value)?;
+    writer.flush()
+}
+
+#[derive(Default)]
+pub(crate) struct HashWriter(Sha256, u64);
+
+impl HashWriter {
+    /// Returns the SHA-256 and the size of the input.
+    pub fn finish(self) -> (Hash, u64) {
+        (Hash(self.0.finalize().into()), self.1)
     }
-    let mut writer = HashWriter(Sha256::new(), 0);
-    serde_json::to_writer(&mut writer, value).expect("every map has string keys");
-    (Hash(writer.0.finalize().into()), writer.1)
+}
+
+impl Write for HashWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.update(bytes);
+        self.1 += bytes.len() as u64;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 pub(crate) fn parse_file<T: DeserializeOwned>(

@@ -5,6 +5,7 @@
 
 pub mod approvals;
 pub mod edition;
+mod edition_copy;
 mod enrollment;
 mod error;
 mod extract;
@@ -12,33 +13,41 @@ pub mod files;
 mod import;
 mod key_files;
 mod loader;
-mod parallel;
+mod manifest_files;
 mod polynomial;
 pub mod publication;
+mod signed_change;
 mod signer_token;
 mod unsaved_edition;
 mod update;
 mod validation;
 
+pub use edition_copy::{CHANGES_FILE_NAME, ChainedChange, EditionCopy};
 pub use enrollment::{
     EnrollmentFile, check_enrollments, check_new_enrollments, check_own_shares, create_enrollment,
     list_groups_by_signer, sign_enrollment,
 };
 pub use error::{Error, Result, summarize_names};
 pub use extract::{Extractor, extract_manifest};
+pub use frostproof_protocol::map_in_parallel;
 pub use import::{ImportedPackage, PublicShare, PublicShares, import_key_packages};
 pub use key_files::{
     SecretShare, load_key_shares, load_signing_key, save_key_shares, save_signing_key,
 };
 pub use loader::{
-    LOADED_EDITION_FILE_NAME, MAX_MANIFEST_BYTES, ManifestUpdate, SignerFiles, is_edition_in_files,
-    load_manifest, load_node_manifest, load_signer_manifest, read_delivered_manifest,
-    read_loaded_serial, read_manifest, read_node_manifest, save_manifest,
+    LOADED_EDITION_FILE_NAME, ManifestUpdate, SignerFiles, load_node_manifest,
+    load_signer_manifest, read_loaded_serial,
 };
-pub use parallel::map_in_parallel;
+pub use manifest_files::{
+    MAX_MANIFEST_BYTES, ManifestPreamble, is_edition_in_files, load_manifest,
+    read_delivered_manifest, read_installed_manifest, read_manifest, read_manifest_with_base,
+    read_node_manifest, save_manifest,
+};
+pub use signed_change::{IncrementalPublication, SignedChange};
 pub use signer_token::{create_signer_token, verify_signer_token};
 pub use unsaved_edition::{has_unsaved_edition, mark_unsaved_edition};
 pub use update::{check_extract_update, check_manifest_update};
 pub use validation::{
-    check_address, validate_group, validate_manifest, validate_manifest_update, validate_signer,
+    check_address, validate_changes, validate_enrollment, validate_group, validate_manifest,
+    validate_manifest_update, validate_signer,
 };

@@ -1,90 +1,54 @@
-//! Manifest files, and a node's durable record of the edition that it has accepted.
+//! Loads a node's edition, and keeps a durable record of the one that it has accepted.
+//!
+//! An edition that release 0.3.0 could load is recorded in that release's JSON files, so that the
+//! node can go back. An incremental one is recorded only in the [`EditionCopy`].
 
 use std::{
     collections::{BTreeMap, HashSet},
-    path::{Path, PathBuf},
+    path::Path,
     sync::Arc,
 };
 
-use frostproof_protocol::{Hash, Manifest, ManifestDocument, PublicKey};
+use frostproof_protocol::{Hash, Manifest, PublicKey};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Error, Result, SecretShare,
+    CHANGES_FILE_NAME, EditionCopy, Error, MAX_MANIFEST_BYTES, Result, SecretShare,
     approvals::Approvals,
     error::{ResultExt, ensure},
     files::{
-        Access, FILE_VERSION, read_file, read_optional_json, replace_file, replace_json, write_json,
+        Access, FILE_VERSION, read_optional_json, replace_file_with, replace_json,
+        write_compact_json,
     },
-    update::{EditionSummary, EditionView},
-    validate_manifest,
-    validation::validate_entries,
+    manifest_files::{DELIVERED_MANIFEST_FILE_NAME, StoredEditions, is_worth_caching},
+    update::{EditionSummary, EditionView, check_update},
+    validate_changes,
 };
-
-/// Room for about 100,000 groups of 15.
-pub const MAX_MANIFEST_BYTES: u64 = 512 << 20;
 
 /// The file that [`load_node_manifest`] keeps in a node's data directory.
 pub const LOADED_EDITION_FILE_NAME: &str = "loaded-edition.json";
 const EDITION_DETAILS_FILE_NAME: &str = "loaded-edition-details.json";
-const DELIVERED_MANIFEST_FILE_NAME: &str = "delivered-manifest.json";
 const KNOWN_GROUPS_FILE_NAME: &str = "known-groups.json";
-
-pub fn load_manifest(path: impl AsRef<Path>) -> Result<Manifest> {
-    let path = path.as_ref();
-    let manifest = read_manifest(path)?;
-    validate_manifest(&manifest).with_path(path)?;
-    Ok(manifest)
-}
-
-pub fn save_manifest(path: impl AsRef<Path>, document: &ManifestDocument) -> Result<()> {
-    write_json(path.as_ref(), Access::Public, document)
-}
-
-/// Checks only size and structure. The caller validates the entries that it relies on.
-pub fn read_manifest(path: &Path) -> Result<Manifest> {
-    Manifest::from_json(&read_file(path, Access::Public, MAX_MANIFEST_BYTES)?).with_path(path)
-}
-
-/// Returns the newer of the file at `path` and the edition that was last delivered to the node
-/// with `data_directory`, and that edition's path.
-pub fn read_node_manifest(path: &Path, data_directory: &Path) -> Result<(Manifest, PathBuf)> {
-    let installed = read_manifest(path)?;
-    Ok(match read_delivered_manifest(data_directory)? {
-        Some(delivered) if delivered.get_document().serial > installed.get_document().serial => {
-            (delivered, data_directory.join(DELIVERED_MANIFEST_FILE_NAME))
-        }
-        _ => (installed, path.to_owned()),
-    })
-}
-
-/// Returns the edition that was last delivered to the node with `data_directory`, if any.
-pub fn read_delivered_manifest(data_directory: &Path) -> Result<Option<Manifest>> {
-    let path = data_directory.join(DELIVERED_MANIFEST_FILE_NAME);
-    (path.try_exists().with_path(&path)?)
-        .then(|| read_manifest(&path))
-        .transpose()
-}
-
-/// Returns whether [`read_node_manifest`] yields `edition` or a later one.
-pub fn is_edition_in_files(path: &Path, data_directory: &Path, edition: &Manifest) -> bool {
-    read_node_manifest(path, data_directory)
-        .is_ok_and(|(saved, _)| saved.get_document().serial >= edition.get_document().serial)
-}
 
 /// Returns the serial that the node with `data_directory` loaded last, if its record is readable.
 pub fn read_loaded_serial(data_directory: &Path) -> Option<u64> {
+    let copy = EditionCopy::read(data_directory).unwrap_or_default();
+    [LOADED_EDITION_FILE_NAME, KNOWN_GROUPS_FILE_NAME]
+        .iter()
+        .filter_map(|name| read_recorded_serial(&data_directory.join(name)).ok()?)
+        .chain(
+            copy.filter(|copy| copy.is_only_copy)
+                .map(|copy| copy.serial),
+        )
+        .max()
+}
+
+fn read_recorded_serial(path: &Path) -> Result<Option<u64>> {
     #[derive(Deserialize)]
     struct SerialField {
         serial: u64,
     }
-    [LOADED_EDITION_FILE_NAME, KNOWN_GROUPS_FILE_NAME]
-        .iter()
-        .filter_map(|name| {
-            read_optional_json(&data_directory.join(name), MAX_MANIFEST_BYTES).ok()?
-        })
-        .map(|SerialField { serial }| serial)
-        .max()
+    Ok(read_optional_json(path, MAX_MANIFEST_BYTES)?.map(|SerialField { serial }| serial))
 }
 
 /// What distinguishes a reload from a start.
@@ -93,6 +57,8 @@ pub struct ManifestUpdate {
     pub current: Arc<Manifest>,
     /// An edition with a verified signature, to be loaded instead of the files.
     pub delivered: Option<Arc<Manifest>>,
+    /// Whether only the change of `delivered` is saved.
+    pub is_incremental: bool,
 }
 
 /// Tells a signer's own groups from the others, in the records of earlier releases too.
@@ -147,93 +113,163 @@ fn load_edition<T, E: From<Error>>(
     signer: Option<&SignerFiles<'_>>,
     accept: impl FnOnce(Arc<Manifest>) -> Result<T, E>,
 ) -> Result<T, E> {
-    let delivered = update.and_then(|update| update.delivered.as_ref());
-    let (manifest, source) = match delivered {
-        Some(manifest) => (manifest.clone(), "the published manifest".to_owned()),
-        None => {
-            let (manifest, path) = read_node_manifest(path, data_directory)?;
-            (Arc::new(manifest), path.display().to_string())
+    let stored = StoredEditions::open(data_directory, update.map(|update| &update.current))?;
+    let delivered = update.filter(|update| update.delivered.is_some());
+    let (manifest, source, is_only_in_copy) = match update {
+        Some(ManifestUpdate {
+            delivered: Some(manifest),
+            is_incremental,
+            ..
+        }) => (
+            manifest.clone(),
+            "the published manifest".to_owned(),
+            *is_incremental,
+        ),
+        _ => {
+            let found = stored.find_latest(path)?;
+            (
+                found.manifest,
+                found.path.display().to_string(),
+                found.is_only_in_copy,
+            )
         }
     };
-    let summary = EditionSummary::new(&manifest);
-    let operator_key = signer.map(|signer| &signer.operator_key);
-    let view = EditionView::new(&manifest, operator_key);
+    let (copy, known) = (stored.copy, stored.known.as_deref());
+    let serial = manifest.get_document().serial;
+    let is_in_copy = (copy.as_ref()).is_some_and(|copy| {
+        copy.digest == manifest.get_digest() && copy.is_only_copy == is_only_in_copy
+    });
+    let records = JsonRecords {
+        manifest: &manifest,
+        data_directory,
+        signer,
+    };
+    // The records grow with the groups, so an incremental edition reads none.
+    let recorded_serial = match delivered {
+        Some(update) if update.is_incremental => Ok(None),
+        _ => read_recorded_serial(&data_directory.join(LOADED_EDITION_FILE_NAME)),
+    };
+    let is_record_damaged = recorded_serial.is_err();
+    // A reload has the current edition to check against.
+    let recorded_serial = recorded_serial.or_else(|error| update.map(|_| None).ok_or(error))?;
+    let is_recorded = is_in_copy && recorded_serial == Some(serial);
+    let is_copy_later = (copy.as_ref())
+        .is_some_and(|copy| copy.is_only_copy && Some(copy.serial) > recorded_serial);
 
-    let record_path = data_directory.join(LOADED_EDITION_FILE_NAME);
-    let details_path = data_directory.join(EDITION_DETAILS_FILE_NAME);
-    let recorded: Option<EditionSummary> = read_record(&record_path, update)?;
-    let recorded_details: Option<EditionDetails> = read_record(&details_path, update)?;
-    let check_against = |previous: &EditionView| {
-        previous.check_update(&view).with_subject(format_args!(
-            "{source} cannot follow the edition in {}",
-            record_path.display()
-        ))
-    };
-    let validated_hashes = if let Some(ManifestUpdate { current, .. }) = update {
-        check_against(&EditionView::new(current, operator_key))?;
-        current
-            .get_groups()
-            .values()
-            .map(|group| group.descriptor_hash)
-            .collect()
-    } else if let Some(recorded) = &recorded {
-        match &recorded_details {
-            _ if recorded.document_hash == summary.document_hash => {}
-            Some(details) if details.document_hash == recorded.document_hash => {
-                check_against(&details.view)?
-            }
-            _ => {
-                let hashes = signer
-                    .into_iter()
-                    .flat_map(|signer| signer.approvals.list_descriptor_hashes());
-                check_against(&EditionView::from_summary(
-                    recorded.clone(),
-                    &view,
-                    &hashes.collect(),
-                ))?;
-            }
-        }
-        recorded.descriptor_hashes.values().copied().collect()
+    let mut validated_hashes = HashSet::new();
+    if let Some(known) = known.filter(|_| update.is_some() || is_copy_later || is_recorded) {
+        let name = if is_copy_later {
+            CHANGES_FILE_NAME
+        } else {
+            LOADED_EDITION_FILE_NAME
+        };
+        check_update(known, &manifest, signer.map(|signer| &signer.operator_key))
+            .with_subject(describe_refusal(&source, &data_directory.join(name)))?;
     } else {
-        check_known_groups(&manifest, data_directory, signer).with_subject(&source)?
-    };
-    validate_entries(&manifest, |group| {
-        validated_hashes.contains(&group.descriptor_hash)
-    })
-    .with_subject(&source)?;
-    let accepted = accept(manifest)?;
-    // Before the record, which would make a start refuse the older file.
-    if let Some(manifest) = delivered {
-        let json = serde_json::to_vec(manifest.get_document()).expect("a manifest has no map");
-        replace_file(
-            &data_directory.join(DELIVERED_MANIFEST_FILE_NAME),
-            Access::Public,
-            &json,
-        )?;
+        validated_hashes = records.check_edition(&source)?;
     }
-    let details = EditionDetails {
-        version: FILE_VERSION,
-        document_hash: summary.document_hash,
-        view,
-    };
-    if recorded.as_ref() != Some(&summary) {
-        replace_json(&details_path, &details)?;
-        replace_json(&record_path, &summary)?;
-    } else if recorded_details.as_ref() != Some(&details) {
-        // An upgraded node must start on a full disk. The summary suffices, and each load tries again.
-        let _ = replace_json(&details_path, &details);
+    validate_changes(known, &manifest, |hash| validated_hashes.contains(hash))
+        .with_subject(&source)?;
+    let accepted = accept(manifest.clone())?;
+
+    // Before the record, which would make a start refuse the older file.
+    if delivered.is_some() && !is_only_in_copy {
+        let path = data_directory.join(DELIVERED_MANIFEST_FILE_NAME);
+        let document = manifest.get_document();
+        replace_file_with(&path, Access::Public, |file| {
+            write_compact_json(file, document)
+        })
+        .with_path(&path)?;
+    }
+    if is_record_damaged || !is_only_in_copy && !is_recorded {
+        records.record_edition()?;
+    }
+    let has_damaged_copy = copy.is_none() && data_directory.join(CHANGES_FILE_NAME).exists();
+    if !is_in_copy && (is_only_in_copy || has_damaged_copy || is_worth_caching(&manifest)) {
+        let stored = copy.map(|copy| (copy, data_directory));
+        let result = EditionCopy::write(data_directory, stored, known, &manifest, is_only_in_copy);
+        // A node must start on a full disk, and a cache only saves time.
+        if is_only_in_copy {
+            result?;
+        }
     }
     Ok(accepted)
 }
 
-/// A reload has the current edition to check against, so it replaces a damaged record.
-fn read_record<T: DeserializeOwned>(
-    path: &Path,
-    update: Option<&ManifestUpdate>,
-) -> Result<Option<T>> {
-    match read_optional_json(path, MAX_MANIFEST_BYTES) {
-        Err(_) if update.is_some() => Ok(None),
-        result => result,
+fn describe_refusal(source: &str, record_path: &Path) -> String {
+    format!(
+        "{source} cannot follow the edition in {}",
+        record_path.display()
+    )
+}
+
+/// The records that release 0.3.0 reads too. Each use takes time in proportion to `manifest`.
+struct JsonRecords<'a> {
+    manifest: &'a Manifest,
+    data_directory: &'a Path,
+    signer: Option<&'a SignerFiles<'a>>,
+}
+
+impl JsonRecords<'_> {
+    fn read_record<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        read_optional_json(&self.data_directory.join(name), MAX_MANIFEST_BYTES)
+    }
+
+    fn create_view(&self, summary: &EditionSummary) -> EditionView {
+        EditionView::new(
+            self.manifest,
+            summary,
+            self.signer.map(|signer| &signer.operator_key),
+        )
+    }
+
+    /// Checks that the manifest from `source` may follow the records, and returns their descriptor hashes.
+    fn check_edition(&self, source: &str) -> Result<HashSet<Hash>> {
+        let recorded_details = self.read_record::<EditionDetails>(EDITION_DETAILS_FILE_NAME)?;
+        let Some(recorded) = self.read_record::<EditionSummary>(LOADED_EDITION_FILE_NAME)? else {
+            return check_known_groups(self.manifest, self.data_directory, self.signer)
+                .with_subject(source);
+        };
+        let validated_hashes = recorded.descriptor_hashes.values().copied().collect();
+        let summary = EditionSummary::new(self.manifest);
+        if recorded.document_hash != summary.document_hash {
+            let view = self.create_view(&summary);
+            let previous = match recorded_details {
+                Some(details) if details.document_hash == recorded.document_hash => details.view,
+                _ => {
+                    let hashes = (self.signer.into_iter())
+                        .flat_map(|signer| signer.approvals.list_descriptor_hashes());
+                    EditionView::from_summary(recorded, &view, &hashes.collect())
+                }
+            };
+            let record_path = self.data_directory.join(LOADED_EDITION_FILE_NAME);
+            (previous.check_update(&view)).with_subject(describe_refusal(source, &record_path))?;
+        }
+        Ok(validated_hashes)
+    }
+
+    fn record_edition(&self) -> Result<()> {
+        // The edition has passed its checks, so it replaces a damaged record.
+        let recorded = (self.read_record(LOADED_EDITION_FILE_NAME)).unwrap_or_default();
+        let recorded_details = (self.read_record(EDITION_DETAILS_FILE_NAME)).unwrap_or_default();
+        let summary = EditionSummary::new(self.manifest);
+        let details = EditionDetails {
+            version: FILE_VERSION,
+            document_hash: summary.document_hash,
+            view: self.create_view(&summary),
+        };
+        let details_path = self.data_directory.join(EDITION_DETAILS_FILE_NAME);
+        if recorded.as_ref() != Some(&summary) {
+            replace_json(&details_path, &details)?;
+            replace_json(
+                &self.data_directory.join(LOADED_EDITION_FILE_NAME),
+                &summary,
+            )?;
+        } else if recorded_details.as_ref() != Some(&details) {
+            // An upgraded node must start on a full disk. The summary suffices.
+            let _ = replace_json(&details_path, &details);
+        }
+        Ok(())
     }
 }
 

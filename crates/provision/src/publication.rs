@@ -4,13 +4,15 @@
 //! whole manifest. A part is a small *header* (serial, gateways, coordinators) and its *content*
 //! (requesters, signers, groups), hashed separately: a node whose content is unchanged needs only
 //! the header. See `journal/manifest-delivery.md`.
+//!
+//! The content has two digests, and a set of [`Signatures`] covers one of them: see [`DigestScheme`].
 
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use frostproof_protocol::{
-    Canonical, EditionHeader, Hash, Manifest, ManifestDocument, PublicKey, Signature, Signed,
-    SigningKey, sign_message, verify_signature,
+    Canonical, Content, EditionHeader, Hash, Manifest, ManifestDocument, PublicKey, Signature,
+    Signed, SigningKey, sign_message, verify_signature,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,11 +24,15 @@ use crate::{
 };
 
 pub const SIGNATURES_FILE_NAME: &str = "manifest-signatures.json";
+const RECORD_SIGNATURES_FILE_NAME: &str = "record-signatures.json";
 /// Separate, since release 0.3.0 rejects an unknown field in [`SIGNATURES_FILE_NAME`].
 pub const EDITION_HEADER_FILE_NAME: &str = "edition-header.json";
 const REGISTRY_KEYS_FILE_NAME: &str = "registry.pub";
 const MAX_REGISTRY_KEYS_BYTES: u64 = 4 << 10;
 const MIN_EXTRACTS_PER_THREAD: usize = 64;
+/// Lowers that minimum where few signers have many groups.
+const MIN_GROUPS_PER_THREAD: usize = 256;
+const MIN_VERIFICATIONS_PER_THREAD: usize = 512;
 
 /// The keys whose editions a node accepts. There are several while the registry replaces its key.
 pub struct RegistryKeys {
@@ -113,15 +119,51 @@ impl RegistryKeys {
 #[serde(deny_unknown_fields)]
 pub struct ContentDigest {
     hash: Hash,
-    /// The size of the compact JSON. It is signed, so it bounds a download.
+    /// The size of the compact JSON, or of the records. It is signed, so it bounds a download.
     pub size_bytes: u64,
 }
 
+/// A JSON text starts with another byte than the tag of the records' hash, so neither digest can pass as the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DigestScheme {
+    /// The hash of the content's JSON, which release 0.3.0 knows. Each edition hashes all of it again.
+    Json,
+    /// The hash of the records' hashes. A node fetches and hashes only the records that have changed.
+    Records,
+}
+
+impl DigestScheme {
+    pub fn get_file_name(self) -> &'static str {
+        match self {
+            Self::Json => SIGNATURES_FILE_NAME,
+            Self::Records => RECORD_SIGNATURES_FILE_NAME,
+        }
+    }
+
+    pub fn hash_content(self, content: &Content<'_>) -> ContentDigest {
+        let (hash, size_bytes) = match self {
+            Self::Json => hash_json(&(&content.requesters, &content.signers, &content.groups)),
+            Self::Records => content.compute_digest(),
+        };
+        ContentDigest { hash, size_bytes }
+    }
+
+    pub fn hash_manifest(self, manifest: &Manifest) -> ContentDigest {
+        match self {
+            Self::Json => self.hash_content(&manifest.get_document().get_content()),
+            Self::Records => ContentDigest::from_records(manifest),
+        }
+    }
+}
+
 impl ContentDigest {
-    pub fn compute(document: &ManifestDocument) -> Self {
-        let content = (&document.requesters, &document.signers, &document.groups);
-        let (hash, size_bytes) = hash_json(&content);
+    pub fn from_records(manifest: &Manifest) -> Self {
+        let (hash, size_bytes) = manifest.get_content_digest();
         Self { hash, size_bytes }
+    }
+
+    pub fn get_hash(&self) -> Hash {
+        self.hash
     }
 }
 
@@ -188,8 +230,8 @@ fn encode_part(
     .to_canonical_bytes()
 }
 
-/// The content of [`SIGNATURES_FILE_NAME`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The content of [`DigestScheme::get_file_name`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Signatures {
     version: u32,
@@ -210,24 +252,53 @@ impl From<PartSignature> for Signatures {
 }
 
 impl Signatures {
+    /// Signs with [`DigestScheme::Json`].
     pub fn sign(manifest: &Manifest, registry_key: &SigningKey) -> Self {
-        let sign_part = |document: &ManifestDocument, signer_key| {
-            let content = ContentDigest::compute(document);
+        Self::sign_with_scheme(DigestScheme::Json, manifest, registry_key)
+    }
+
+    pub fn sign_with_scheme(
+        scheme: DigestScheme,
+        manifest: &Manifest,
+        registry_key: &SigningKey,
+    ) -> Self {
+        let document = manifest.get_document();
+        let sign_part = |content, signer_key| {
             let signature = sign_message(registry_key, &encode_part(document, signer_key, content));
             PartSignature { content, signature }
         };
         let extractor = Extractor::new(manifest);
-        let signers = Vec::from_iter(manifest.get_document().signers.iter().enumerate());
+        let signers = Vec::from_iter(document.signers.iter().enumerate());
+        let min_signer_count = MIN_GROUPS_PER_THREAD * signers.len() / (document.groups.len() + 1);
+        let min_signer_count = min_signer_count.clamp(1, MIN_EXTRACTS_PER_THREAD);
         Self {
-            extracts: map_in_parallel(&signers, MIN_EXTRACTS_PER_THREAD, |(index, signer)| {
-                sign_part(&extractor.extract_for_signer(*index), Some(signer.key))
+            extracts: map_in_parallel(&signers, min_signer_count, |(index, signer)| {
+                let content = scheme.hash_content(&extractor.get_signer_content(*index));
+                sign_part(content, Some(signer.key))
             }),
-            ..sign_part(manifest.get_document(), None).into()
+            ..sign_part(scheme.hash_manifest(manifest), None).into()
         }
     }
 
-    /// Verifies that `document` is the extract of `signer_key`, or for `None` the whole manifest.
+    /// Verifies that `manifest` is the extract of `signer_key`, or for `None` the whole manifest.
     pub fn verify(
+        &self,
+        scheme: DigestScheme,
+        manifest: &Manifest,
+        registry_keys: &RegistryKeys,
+        signer_key: Option<PublicKey>,
+    ) -> Result<()> {
+        self.verify_headers(manifest.get_document(), registry_keys, signer_key)?;
+        ensure!(
+            scheme.hash_manifest(manifest) == self.document.content,
+            format_args!("edition {}", manifest.get_document().serial),
+            "its requesters, signers or groups changed after it was signed"
+        );
+        Ok(())
+    }
+
+    /// The part of [`Self::verify`] that does not hash the content.
+    pub fn verify_headers(
         &self,
         document: &ManifestDocument,
         registry_keys: &RegistryKeys,
@@ -235,11 +306,6 @@ impl Signatures {
     ) -> Result<()> {
         let subject = format!("edition {}", document.serial);
         registry_keys.verify_header(document, signer_key, &self.document)?;
-        ensure!(
-            ContentDigest::compute(document) == self.document.content,
-            subject,
-            "its requesters, signers or groups changed after it was signed"
-        );
         ensure!(
             self.version == FILE_VERSION,
             subject,
@@ -253,19 +319,20 @@ impl Signatures {
             "signatures.extracts has {} entries, expected {expected_count}",
             self.extracts.len()
         );
-        for (signer, part) in document.signers.iter().zip(&self.extracts) {
-            registry_keys.verify_header(document, Some(signer.key), part)?;
-        }
-        Ok(())
+        let parts = Vec::from_iter(document.signers.iter().zip(&self.extracts));
+        let results = map_in_parallel(&parts, MIN_VERIFICATIONS_PER_THREAD, |(signer, part)| {
+            registry_keys.verify_header(document, Some(signer.key), part)
+        });
+        results.into_iter().collect()
     }
 
     /// Reads the file in `directory`, unless it does not exist.
-    pub fn load(directory: &Path) -> Result<Option<Self>> {
-        read_optional_json(&directory.join(SIGNATURES_FILE_NAME), MAX_MANIFEST_BYTES)
+    pub fn load(scheme: DigestScheme, directory: &Path) -> Result<Option<Self>> {
+        read_optional_json(&directory.join(scheme.get_file_name()), MAX_MANIFEST_BYTES)
     }
 
-    pub fn save(&self, directory: &Path) -> Result<()> {
-        replace_json(&directory.join(SIGNATURES_FILE_NAME), self)
+    pub fn save(&self, scheme: DigestScheme, directory: &Path) -> Result<()> {
+        replace_json(&directory.join(scheme.get_file_name()), self)
     }
 }
 
@@ -305,14 +372,13 @@ impl SignedManifest {
     /// Applies [`Signatures::verify`]. As with a file, the entries remain to be validated.
     pub fn verify(
         self,
+        base: Option<&Manifest>,
         registry_keys: &RegistryKeys,
         signer_key: Option<PublicKey>,
     ) -> Result<(Manifest, Signatures)> {
-        self.signatures
-            .verify(&self.manifest, registry_keys, signer_key)?;
-        Ok((
-            Manifest::new(self.manifest).with_subject("manifest")?,
-            self.signatures,
-        ))
+        registry_keys.verify_header(&self.manifest, signer_key, &self.signatures.document)?;
+        let manifest = Manifest::with_base(self.manifest, base).with_subject("manifest")?;
+        (self.signatures).verify(DigestScheme::Json, &manifest, registry_keys, signer_key)?;
+        Ok((manifest, self.signatures))
     }
 }

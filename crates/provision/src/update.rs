@@ -1,8 +1,11 @@
 //! What a later edition of a manifest, or of an extract, may change.
 
-use std::collections::{BTreeMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+};
 
-use frostproof_protocol::{Hash, Manifest, Name, PublicKey};
+use frostproof_protocol::{Group, Hash, Manifest, Name, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -17,7 +20,7 @@ const KEY_CHANGE_CAUSE: &str = "key changed; retire this entry and add one with 
 /// Succeeds if `new` equals `old`, or has a higher serial, and every group, coordinator, requester
 /// and signer of `old` under the same key and descriptor.
 pub fn check_manifest_update(old: &Manifest, new: &Manifest) -> Result<()> {
-    EditionView::new(old, None).check_update(&EditionView::new(new, None))
+    check_update(old, new, None)
 }
 
 /// Applies those rules to the extracts of the signer with `operator_key`, so either argument may be a
@@ -27,7 +30,27 @@ pub fn check_extract_update(
     new: &Manifest,
     operator_key: &PublicKey,
 ) -> Result<()> {
-    let [old, new] = [old, new].map(|manifest| EditionView::new(manifest, Some(operator_key)));
+    check_update(old, new, Some(operator_key))
+}
+
+/// Reads only the groups that the two do not share.
+pub(crate) fn check_update(
+    old: &Manifest,
+    new: &Manifest,
+    operator_key: Option<&PublicKey>,
+) -> Result<()> {
+    if old.get_digest() == new.get_digest() {
+        return Ok(());
+    }
+    let [old_extract, new_extract] =
+        [old, new].map(|manifest| reduce_to_extract(manifest, operator_key?));
+    let old = old_extract.as_ref().unwrap_or(old);
+    let new = new_extract.as_ref().unwrap_or(new);
+    let [old, new] = [(old, new), (new, old)].map(|(manifest, other)| {
+        let groups = manifest.iter_changed_groups(Some(other));
+        let summary = EditionSummary::with_groups(manifest, manifest.get_digest(), groups);
+        EditionView::with_summary(manifest, summary, operator_key.is_some())
+    });
     old.check_update(&new)
 }
 
@@ -42,15 +65,25 @@ pub(crate) struct EditionView {
 }
 
 impl EditionView {
-    pub fn new(manifest: &Manifest, operator_key: Option<&PublicKey>) -> Self {
-        let extract = operator_key.and_then(|key| reduce_to_extract(manifest, key));
-        let manifest = extract.as_ref().unwrap_or(manifest);
+    /// `summary` is that of `manifest`.
+    pub fn new(
+        manifest: &Manifest,
+        summary: &EditionSummary,
+        operator_key: Option<&PublicKey>,
+    ) -> Self {
+        match operator_key.and_then(|key| reduce_to_extract(manifest, key)) {
+            Some(extract) => Self::with_summary(&extract, EditionSummary::new(&extract), true),
+            None => Self::with_summary(manifest, summary.clone(), operator_key.is_some()),
+        }
+    }
+
+    fn with_summary(manifest: &Manifest, summary: EditionSummary, is_extract: bool) -> Self {
         Self {
-            summary: EditionSummary::new(manifest),
+            summary,
             requester_keys: (manifest.get_document().requesters.iter())
                 .map(|entry| (entry.name.clone(), entry.key))
                 .collect(),
-            is_extract: operator_key.is_some(),
+            is_extract,
         }
     }
 
@@ -103,21 +136,29 @@ pub(crate) struct EditionSummary {
 
 impl EditionSummary {
     pub fn new(manifest: &Manifest) -> Self {
+        let document_hash = hash_json(manifest.get_document()).0;
+        Self::with_groups(manifest, document_hash, manifest.get_groups().values())
+    }
+
+    fn with_groups<'a>(
+        manifest: &Manifest,
+        document_hash: Hash,
+        groups: impl Iterator<Item = &'a Arc<Group>>,
+    ) -> Self {
         let document = manifest.get_document();
         Self {
             version: FILE_VERSION,
             deployment_id: document.deployment_id.clone(),
             serial: document.serial,
-            document_hash: hash_json(document).0,
-
+            document_hash,
             coordinator_keys: (document.coordinators.iter())
                 .map(|node| (node.name.clone(), node.key))
                 .collect(),
             signer_keys: (document.signers.iter())
                 .map(|node| (node.name.clone(), node.key))
                 .collect(),
-            descriptor_hashes: (manifest.get_groups().iter())
-                .map(|(id, group)| (id.clone(), group.descriptor_hash))
+            descriptor_hashes: groups
+                .map(|group| (group.get_id().clone(), group.descriptor_hash))
                 .collect(),
         }
     }

@@ -1,7 +1,7 @@
 //! The manifest checks that the protocol crate leaves out: keys, addresses, shares, enrollments.
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use frostproof_protocol::{Group, Manifest, PublicKey, SignerEntry};
+use frostproof_protocol::{Enrollment, Group, Hash, Manifest, PublicKey, Signed, SignerEntry};
 
 use crate::{
     Result, check_manifest_update, error::ResultExt, map_in_parallel, polynomial::check_polynomial,
@@ -13,21 +13,21 @@ const MIN_SIGNERS_PER_THREAD: usize = 2500;
 
 /// Checks every key, address and group, and the signature of each enrollment that is present.
 pub fn validate_manifest(manifest: &Manifest) -> Result<()> {
-    validate_entries(manifest, |_| false)
+    validate_changes(None, manifest, |_| false)
 }
 
 /// Applies [`check_manifest_update`], and validates what the valid manifest `current` lacks.
 pub fn validate_manifest_update(current: &Manifest, next: &Manifest) -> Result<()> {
     check_manifest_update(current, next)?;
-    validate_entries(next, |group| {
-        current.get_group_by_hash(&group.descriptor_hash).is_some()
-    })
+    validate_changes(Some(current), next, |_| false)
 }
 
-/// Skips the curve arithmetic for groups whose descriptor passed it before.
-pub(crate) fn validate_entries(
+/// Like [`validate_manifest`], but skips the curve arithmetic for each entry that the valid manifest
+/// `base` has too, and for each descriptor whose hash `is_validated` accepts.
+pub fn validate_changes(
+    base: Option<&Manifest>,
     manifest: &Manifest,
-    is_validated: impl Fn(&Group) -> bool,
+    is_validated: impl Fn(&Hash) -> bool,
 ) -> Result<()> {
     let document = manifest.get_document();
     if document.gateways.is_empty() {
@@ -47,9 +47,12 @@ pub(crate) fn validate_entries(
             .and(check_address("address", &coordinator.address))
             .with_subject(format_args!("coordinator {}", coordinator.name))?;
     }
-    for requester in &document.requesters {
+    let base_requesters = base.map_or(&[][..], |base| &base.get_document().requesters);
+    for (index, requester) in document.requesters.iter().enumerate() {
         let subject = format_args!("requester {}", requester.name);
-        check_key(&requester.key).with_subject(subject)?;
+        if base_requesters.get(index) != Some(requester) {
+            check_key(&requester.key).with_subject(subject)?;
+        }
         let is_gateway = || {
             document
                 .gateways
@@ -64,10 +67,17 @@ pub(crate) fn validate_entries(
         }
     }
 
-    let signer_results =
-        map_in_parallel(&document.signers, MIN_SIGNERS_PER_THREAD, validate_signer);
-    let groups = manifest.get_groups().values();
-    let groups: Vec<_> = groups.filter(|group| !is_validated(group)).collect();
+    let signers = Vec::from_iter(
+        (document.signers.iter())
+            .filter(|signer| base.and_then(|base| base.get_signer(&signer.key)) != Some(signer)),
+    );
+    let signer_results = map_in_parallel(&signers, MIN_SIGNERS_PER_THREAD, |signer| {
+        validate_signer(signer)
+    });
+    let groups = Vec::from_iter(manifest.iter_changed_groups(base).filter(|group| {
+        let hash = &group.descriptor_hash;
+        base.is_none_or(|base| base.find_group_index(hash).is_none()) && !is_validated(hash)
+    }));
     let group_results = map_in_parallel(&groups, MIN_GROUPS_PER_THREAD, |group| {
         validate_group(group)
     });
@@ -120,9 +130,15 @@ fn check_organization(organization: &str) -> Result<(), String> {
 fn check_signer(signer: &SignerEntry) -> Result<(), String> {
     check_key(&signer.key)?;
     check_organization(&signer.organization)?;
-    let Some(enrollment) = &signer.enrollment else {
-        return Ok(());
-    };
+    (signer.enrollment.iter()).try_for_each(|enrollment| check_enrollment(signer, enrollment))
+}
+
+/// Checks that `enrollment` is the signer's, and verifies it.
+pub fn validate_enrollment(signer: &SignerEntry, enrollment: &Signed<Enrollment>) -> Result<()> {
+    check_enrollment(signer, enrollment).with_subject(format_args!("signer {}", signer.name))
+}
+
+fn check_enrollment(signer: &SignerEntry, enrollment: &Signed<Enrollment>) -> Result<(), String> {
     let body = &enrollment.body;
     if body.operator_key != signer.key || body.organization != signer.organization {
         return Err(format!(

@@ -1,13 +1,13 @@
-//! The committed edition of the manifest, as opaque records.
+//! The committed edition of the manifest, as opaque blobs. A *record* is one chunk of a blob.
 //!
 //! A publication stages the records that differ, and then commits them by compare-and-swap. A value
 //! is written once, under its publication's version, so the commit changes only the index.
 
-use std::io;
+use std::{collections::BTreeMap, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use frostproof_protocol::{EditionRecords, Hash, Manifest, RecordKey};
+use frostproof_protocol::{Hash, Manifest};
 use frostproof_replication::LARGE_COMMAND_BYTES;
 
 use crate::{
@@ -19,8 +19,24 @@ use crate::{
 
 /// The first command version with editions in the log.
 pub const EDITION_COMMAND_VERSION: u32 = 4;
-/// A chunk of typical records is no large command, so it delays no request.
-const CHUNK_BYTES: usize = LARGE_COMMAND_BYTES / 2;
+/// A command with one chunk is not large, so it delays no request.
+pub const EDITION_CHUNK_BYTES: usize = LARGE_COMMAND_BYTES / 2;
+
+/// The variant index is stored: add variants, never change one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum BlobKey {
+    /// The registry's signatures of the committed edition.
+    Signatures,
+    /// Of the edition with this digest.
+    Link(Hash),
+    Change(Hash),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct RecordKey {
+    blob: BlobKey,
+    chunk_index: u32,
+}
 
 /// Names the committed edition. The store verifies none of it: each gateway does when it loads the records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -50,10 +66,38 @@ struct StagedChange {
     is_deletion: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct StoredEdition {
+/// See [`StoreReader::read_edition`].
+pub struct StoredEdition<'a> {
     pub head: EditionHead,
-    pub records: EditionRecords,
+    reader: &'a StoreReader,
+}
+
+impl StoredEdition<'_> {
+    pub fn read_blob(&self, blob: BlobKey) -> io::Result<Option<Vec<u8>>> {
+        let mut records = self.list_records(Table::EditionIndex.build_key(&blob))?;
+        records.sort_by_key(|(key, _)| *key);
+        let mut bytes = Vec::with_capacity(records.len().saturating_sub(1) * EDITION_CHUNK_BYTES);
+        for (key, id) in &records {
+            let chunk: Bytes = (self.reader.backend.read(&build_value_key(*key, *id))?)
+                .ok_or_else(|| {
+                    create_corruption_error(format_args!("the edition lacks {key:?}"))
+                })?;
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok((!records.is_empty()).then_some(bytes))
+    }
+
+    fn list_records(&self, prefix: Key) -> io::Result<Vec<(RecordKey, PublicationId)>> {
+        (self
+            .reader
+            .backend
+            .scan(get_prefix_range(prefix), Order::Ascending))
+        .map(|entry| {
+            let (index_key, id) = entry?;
+            Ok((borsh::from_slice(&index_key[1..])?, borsh::from_slice(&id)?))
+        })
+        .collect()
+    }
 }
 
 /// The commands that replace one stored edition by another.
@@ -61,28 +105,48 @@ pub struct EditionCommands {
     /// In any order, and all before `commit`.
     pub chunks: Vec<Command>,
     pub commit: Command,
+    /// The revision that `commit` creates.
+    pub revision: u64,
 }
 
 impl EditionCommands {
-    /// `records` are those of `manifest` and of its signatures.
+    /// Writes each of `blobs` from its chunks. With `deletes_others`, no other blob remains.
     pub fn new(
-        current: Option<&StoredEdition>,
+        current: Option<&StoredEdition<'_>>,
         manifest: &Manifest,
-        records: &EditionRecords,
-    ) -> Self {
-        let no_records = EditionRecords::new();
-        let stored = current.map_or(&no_records, |edition| &edition.records);
-        let deletions = (stored.keys())
-            .filter(|key| !records.contains_key(key))
-            .map(|key| (*key, None));
-        let changes: Vec<RecordChange> = (records.iter())
-            .filter(|(key, value)| stored.get(key) != Some(value))
-            .map(|(key, value)| (*key, Some(value.clone())))
-            .chain(deletions)
-            .collect();
+        blobs: Vec<(BlobKey, Vec<Bytes>)>,
+        deletes_others: bool,
+    ) -> io::Result<Self> {
+        let mut changes = BTreeMap::new();
+        if let Some(current) = current {
+            let prefixes = match deletes_others {
+                true => vec![Table::EditionIndex.get_prefix()],
+                false => Vec::from_iter(
+                    blobs
+                        .iter()
+                        .map(|(key, _)| Table::EditionIndex.build_key(key)),
+                ),
+            };
+            for prefix in prefixes {
+                changes.extend(
+                    current
+                        .list_records(prefix)?
+                        .into_iter()
+                        .map(|(key, _)| (key, None)),
+                );
+            }
+        }
+        for (blob, chunks) in blobs {
+            for (chunk, chunk_index) in chunks.into_iter().zip(0..) {
+                changes.insert(RecordKey { blob, chunk_index }, Some(chunk));
+            }
+        }
+        let hashes = Vec::from_iter(
+            (changes.iter()).map(|(key, value)| (key, value.as_deref().map(Hash::digest))),
+        );
         let id = PublicationId {
             revision: current.map_or(0, |edition| edition.head.revision) + 1,
-            changes_hash: Hash::digest(&encode_value(&changes)),
+            changes_hash: Hash::digest(&encode_value(&hashes)),
         };
         let commit = Command::CommitEdition {
             id,
@@ -90,16 +154,25 @@ impl EditionCommands {
             serial: manifest.get_document().serial,
             digest: manifest.get_digest(),
         };
+        let get_size = |change: &RecordChange| {
+            size_of::<RecordKey>() + change.1.as_ref().map_or(0, Bytes::len)
+        };
         let (mut chunks, mut changes) = (Vec::new(), changes.into_iter().peekable());
-        while changes.peek().is_some() {
-            let (mut chunk, mut size_bytes) = (Vec::new(), 0);
-            while let Some(change) = changes.next_if(|_| size_bytes < CHUNK_BYTES) {
-                size_bytes += size_of::<RecordKey>() + change.1.as_ref().map_or(0, Bytes::len);
+        while let Some(first) = changes.next() {
+            let (mut size_bytes, mut chunk) = (get_size(&first), vec![first]);
+            while let Some(change) =
+                changes.next_if(|change| size_bytes + get_size(change) <= EDITION_CHUNK_BYTES)
+            {
+                size_bytes += get_size(&change);
                 chunk.push(change);
             }
             chunks.push(Command::StageEdition { id, changes: chunk });
         }
-        Self { chunks, commit }
+        Ok(Self {
+            chunks,
+            commit,
+            revision: id.revision,
+        })
     }
 
     pub fn into_sequence(self) -> impl Iterator<Item = Command> {
@@ -233,37 +306,28 @@ impl StoreReader {
         }
     }
 
-    /// Reads all records of the committed edition.
-    pub fn read_edition(&self) -> io::Result<Option<StoredEdition>> {
+    /// Passes the committed edition to `read`, and does so again if a commit has overlapped the call.
+    pub fn read_edition<T, E: From<io::Error>>(
+        &self,
+        read: impl Fn(Option<&StoredEdition<'_>>) -> Result<T, E>,
+    ) -> Result<T, E> {
         let read_head = || (self.backend).read::<EditionHead>(&Table::EditionHead.get_prefix());
-        while let Some(head) = read_head()? {
-            let records = self.read_edition_records();
-            // Otherwise a commit has overlapped the reads.
-            if read_head()? == Some(head) {
-                return records.map(|records| Some(StoredEdition { head, records }));
+        loop {
+            let head = read_head()?;
+            let result = read(
+                head.map(|head| StoredEdition { head, reader: self })
+                    .as_ref(),
+            );
+            if read_head()? == head {
+                return result;
             }
         }
-        Ok(None)
-    }
-
-    fn read_edition_records(&self) -> io::Result<EditionRecords> {
-        let range = get_prefix_range(Table::EditionIndex.get_prefix());
-        (self.backend.scan(range, Order::Ascending))
-            .map(|entry| {
-                let (index_key, id) = entry?;
-                let key = borsh::from_slice(&index_key[1..])?;
-                let value = (self.backend).read(&build_value_key(key, borsh::from_slice(&id)?))?;
-                let create_error =
-                    || create_corruption_error(format_args!("the edition lacks {key:?}"));
-                Ok((key, value.ok_or_else(create_error)?))
-            })
-            .collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use frostproof_protocol::{ManifestDocument, PublicKey, RequesterEntry};
+    use frostproof_protocol::{EditionChange, ManifestDocument, PublicKey, RequesterEntry};
     use frostproof_replication::{AppliedPosition, SnapshotSink, SnapshotSource, StateMachine};
 
     use super::*;
@@ -282,16 +346,23 @@ mod tests {
             serial,
             gateways: Vec::new(),
             coordinators: Vec::new(),
-            requesters: requesters.collect(),
+            requesters: requesters.map(Into::into).collect(),
             signers: Vec::new(),
             groups: Vec::new(),
         };
         Manifest::new(document).unwrap()
     }
 
+    fn split_manifest(manifest: &Manifest) -> Vec<Bytes> {
+        (EditionChange::between(None, manifest.get_document()).into_chunks(EDITION_CHUNK_BYTES))
+            .collect()
+    }
+
+    /// Replaces one blob, whatever the manifest.
     fn create_commands(reader: &StoreReader, manifest: &Manifest) -> EditionCommands {
-        let records = manifest.get_document().iter_records().collect();
-        EditionCommands::new(reader.read_edition().unwrap().as_ref(), manifest, &records)
+        let blobs = vec![(BlobKey::Signatures, split_manifest(manifest))];
+        (reader.read_edition(|stored| EditionCommands::new(stored, manifest, blobs.clone(), false)))
+            .unwrap()
     }
 
     fn apply_commands<B: Backend>(
@@ -310,23 +381,25 @@ mod tests {
 
     #[track_caller]
     fn assert_committed(reader: &StoreReader, expected: &Manifest) {
-        let stored = reader.read_edition().unwrap().unwrap();
-        let document = ManifestDocument::from_records(&stored.records).unwrap();
-        assert_eq!(document, *expected.get_document());
+        let blob = reader.read_edition(|stored| stored.unwrap().read_blob(BlobKey::Signatures));
+        let chunks = split_manifest(expected);
+        assert!(blob.unwrap() == Some(chunks.concat()));
         assert!(reader.is_committed_edition(expected));
         let count_entries = |table: Table| {
             let range = get_prefix_range(table.get_prefix());
             reader.backend.scan(range, Order::Ascending).count()
         };
-        assert_eq!(count_entries(Table::EditionValue), stored.records.len());
+        assert_eq!(count_entries(Table::EditionValue), chunks.len());
         assert_eq!(count_entries(Table::StagedChange), 0);
     }
 
     #[test]
-    fn edition_commits_only_its_changes_and_only_once_all_are_staged() {
+    fn edition_commits_only_once_all_is_staged_and_leaves_no_replaced_chunk() {
         let mut store = Store::create_in_memory();
-        let (reader, first) = (store.get_reader(), build_manifest(1, 0..1000));
-        let EditionCommands { mut chunks, commit } = create_commands(&reader, &first);
+        let (reader, first) = (store.get_reader(), build_manifest(1, 0..3000));
+        let EditionCommands {
+            mut chunks, commit, ..
+        } = create_commands(&reader, &first);
         let last_chunk = chunks.pop().unwrap();
         assert!(!chunks.is_empty());
         apply_commands(&mut store, [chunks.clone(), chunks].concat());
@@ -334,20 +407,12 @@ mod tests {
             apply_commands(&mut store, [commit.clone()]),
             [Response::Conflict]
         );
-        assert_eq!(reader.read_edition().unwrap(), None);
+        assert_eq!(reader.get_edition_head(), None);
         apply_commands(&mut store, [last_chunk, commit]);
         assert_committed(&reader, &first);
 
-        let second = build_manifest(2, 1..1001);
+        let second = build_manifest(2, 0..10);
         let commands = create_commands(&reader, &second);
-        // The header, the deletion, its successor and the addition.
-        assert!(matches!(
-            commands.commit,
-            Command::CommitEdition {
-                change_count: 4,
-                ..
-            }
-        ));
         apply_commands(&mut store, commands.into_sequence());
         assert_committed(&reader, &second);
     }

@@ -50,8 +50,8 @@ pub use cluster_view::{
 };
 pub use command::{COMMAND_VERSION, Command, Response};
 pub use editions::{
-    EDITION_COMMAND_VERSION, EditionCommands, EditionHead, PublicationId, RecordChange,
-    StoredEdition,
+    BlobKey, EDITION_CHUNK_BYTES, EDITION_COMMAND_VERSION, EditionCommands, EditionHead,
+    PublicationId, RecordChange, RecordKey, StoredEdition,
 };
 pub use enrollments::GroupEnrollment;
 pub use group_binding::GroupBinding;

@@ -31,12 +31,15 @@ impl Harness {
         let node_key = derive_node_key("requester");
         let mut document = Fixture::new(4, 3, 2, 3).manifest.get_document().clone();
         let name = "requester".parse().unwrap();
-        document.requesters = vec![RequesterEntry {
-            name,
-            key: get_public_key(&node_key),
-            retired: false,
-            former_gateway: None,
-        }];
+        document.requesters = vec![
+            RequesterEntry {
+                name,
+                key: get_public_key(&node_key),
+                retired: false,
+                former_gateway: None,
+            }
+            .into(),
+        ];
         for group in &mut document.groups {
             group.formats = vec![Format::Raw];
             group.requesters = vec![document.requesters[0].name.clone()];

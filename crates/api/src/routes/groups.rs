@@ -102,7 +102,7 @@ impl GroupView {
                     };
                 MemberView {
                     name: name.to_string(),
-                    organization: member.organization.clone(),
+                    organization: member.organization.to_string(),
                     excluded: exclusion.is_some(),
                     state: member_state,
                     reason,

@@ -4,18 +4,18 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Json, body::Body, extract::State, http::HeaderMap, response::Response};
 use frostproof_distribution::Publisher;
-use frostproof_protocol::{Enrollment, PublicKey, Role, Signature, Signed};
+use frostproof_protocol::{Enrollment, PublicKey, Role, Signed};
 use frostproof_provision::PublicShares;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::page::Page;
 use crate::{
     authentication::Admin,
     body::BodyReader,
     edition_service::PublicationError,
-    extract::{PageQuery, Query, WaitQuery},
+    extract::{Query, WaitQuery, parse_cursor, parse_header},
     jobs::Jobs,
     limits::LOG_TIMEOUT,
     local_state::LocalState,
@@ -23,7 +23,7 @@ use crate::{
     uploader::load_public_shares,
 };
 
-/// Room for about 20,000 groups of 15.
+/// Room for about 20,000 groups of 15 as JSON, or for 70,000 new ones in an incremental edition.
 const MAX_PUBLICATION_BYTES: usize = 96 << 20;
 const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Outside the body, in which release 0.3.0 rejects an unknown field.
@@ -109,7 +109,10 @@ impl ManifestStatus {
             description = "The `header.signature` in the `edition-header.json` of `manifest sign`."),
         WaitQuery,
     ),
-    request_body(content = Object, content_type = "application/json"),
+    request_body(
+        description = "The signed manifest, or the changes and signatures of an incremental edition",
+        content((Object = "application/json"), ("application/octet-stream")),
+    ),
     responses(
         (status = 200, description = "The edition is committed", body = ManifestStatus),
         (status = 403), (status = 413),
@@ -127,12 +130,12 @@ pub(super) async fn publish_manifest(
     body: Body,
 ) -> Result<Json<ManifestStatus>, Problem> {
     let deadline = query.compute_deadline(caller.received_at)?;
-    let header_signature = parse_header_signature(&headers)?;
-    let (json, body_permit) = bodies
+    let header_signature = parse_header(&headers, HEADER_SIGNATURE_FIELD)?;
+    let (body, body_permit) = bodies
         .read_body(&caller, body, MAX_PUBLICATION_BYTES)
         .await?;
     let publication =
-        (state.editions).publish_edition(json, header_signature, caller.token.token_hash);
+        (state.editions).publish_edition(body, header_signature, caller.token.token_hash);
     // A task, so that a client's timeout does not restart a long publication.
     let publication = tokio::spawn(async move {
         let _body_permit = body_permit;
@@ -173,15 +176,6 @@ pub(super) async fn publish_manifest(
     Ok(Json(jobs.run_read(read_status).await))
 }
 
-fn parse_header_signature(headers: &HeaderMap) -> Result<Option<Signature>, Problem> {
-    (headers.get(HEADER_SIGNATURE_FIELD))
-        .map(|value| String::from_utf8_lossy(value.as_bytes()).parse())
-        .transpose()
-        .map_err(|cause| {
-            Problem::from_malformed(format_args!("the {HEADER_SIGNATURE_FIELD} header: {cause}"))
-        })
-}
-
 /// Get the serial that each node has loaded
 #[utoipa::path(
     get, path = "/v1/manifest/status", tag = "manifest",
@@ -212,16 +206,31 @@ pub(super) struct Uploads {
     enrollment: Option<Signed<Enrollment>>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct UploadsQuery {
+    /// The `next_cursor` of the previous page.
+    #[param(pattern = "^[0-9]{0,38}$")]
+    cursor: Option<String>,
+    /// The most items in the page.
+    #[param(minimum = 1, maximum = 1000, default = 100)]
+    limit: Option<usize>,
+    /// If false, each `enrollment` is null. Enrollments grow with the number of groups.
+    #[param(default = true)]
+    enrollments: Option<bool>,
+}
+
 /// List what each signer has uploaded, ordered by key
 #[utoipa::path(
-    get, path = "/v1/uploads", tag = "manifest", params(PageQuery),
+    get, path = "/v1/uploads", tag = "manifest", params(UploadsQuery),
     responses((status = 200, description = "One item for each signer", body = Page<Uploads>), (status = 403)),
 )]
 pub(super) async fn list_uploads(
     State(state): State<Arc<LocalState>>,
     State(jobs): State<Arc<Jobs>>,
     Admin(caller): Admin,
-    Query(query): Query<PageQuery>,
+    Query(query): Query<UploadsQuery>,
 ) -> Result<Response, Problem> {
     let manifest = state.load_manifest(caller.received_at).await?;
     jobs.build_list_response(caller.token.token_hash, move || {
@@ -236,12 +245,20 @@ pub(super) async fn list_uploads(
         let get_cursor =
             |key: &PublicKey| u128::from_be_bytes(std::array::from_fn(|index| key.0[index])) >> 8;
         let entries = keys.into_iter().map(|key| (get_cursor(&key), key));
-        let page = Page::from_entries(entries, query.parse_cursor()?, query.limit, Some)?;
+        let page = Page::from_entries(
+            entries,
+            parse_cursor(query.cursor.as_deref())?,
+            query.limit,
+            Some,
+        )?;
         page.try_map(|operator_key| {
             Ok(Uploads {
                 operator_key,
                 public_shares: load_public_shares(&state, &operator_key)?.map(|(shares, _)| shares),
-                enrollment: state.reader.get_uploaded_enrollment(&operator_key)?,
+                enrollment: match query.enrollments {
+                    Some(false) => None,
+                    _ => state.reader.get_uploaded_enrollment(&operator_key)?,
+                },
             })
         })
         .map(Json)

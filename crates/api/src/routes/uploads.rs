@@ -1,16 +1,16 @@
 //! The calls of a signer's operator, who authenticates with the operator key.
 
-use std::sync::Arc;
+use std::{convert::Infallible, sync::Arc};
 
 use axum::{
     body::{Body, Bytes},
     extract::{FromRef, FromRequestParts, State},
-    http::{StatusCode, header, request::Parts},
-    response::IntoResponse,
+    http::{HeaderMap, StatusCode, header, request::Parts},
+    response::{IntoResponse, Response},
 };
 use frostproof_distribution::Publisher;
 use frostproof_node::get_unix_ms;
-use frostproof_protocol::{Hash, Manifest, SignerEntry};
+use frostproof_protocol::{Hash, Manifest, Record, SignerEntry};
 use frostproof_provision::verify_signer_token;
 use tokio::time::Instant;
 
@@ -18,6 +18,7 @@ use crate::{
     authentication::{Authenticator, Caller, parse_bearer_token},
     body::{BodyReader, parse_body},
     call_memory::UnreadBody,
+    extract::parse_header,
     local_state::LocalState,
     memory_budget::MemoryPermit,
     problem::{ErrorCode, Problem},
@@ -26,9 +27,13 @@ use crate::{
     },
 };
 
+/// A header, since release 0.3.0 rejects an unknown query parameter.
+const BASE_HASH_FIELD: &str = "Base-Content-Hash";
+const CHANGE_CHUNK_BYTES: usize = 256 << 10;
+
 /// Proves that the caller holds the operator key of this signer, which is not retired.
 pub(super) struct Operator {
-    signer: SignerEntry,
+    signer: Record<SignerEntry>,
     received_at: Instant,
 }
 
@@ -103,19 +108,36 @@ impl Operator {
 /// `frostproof manifest enroll --online` makes this call, with a token that the operator key signs.
 #[utoipa::path(
     get, path = "/v1/signer/manifest", tag = "manifest",
+    params(
+        ("Base-Content-Hash" = Option<String>, Header, nullable = false,
+            description = "Identifies the caller's extract. An incremental edition is then sent as the change from it."),
+    ),
     responses(
-        (status = 200, description = "The extract and the registry's signature", body = Object, content_type = "application/json"),
+        (status = 200, description = "The extract or its change, and the registry's signature",
+            content((Object = "application/json"), ("application/octet-stream"))),
         (status = 403),
     ),
 )]
 pub(super) async fn get_signer_manifest(
     State(publisher): State<Arc<Publisher>>,
     operator: Operator,
-) -> Result<impl IntoResponse, Problem> {
+    headers: HeaderMap,
+) -> Result<Response, Problem> {
+    if let Some(base_hash) = parse_header(&headers, BASE_HASH_FIELD)?
+        && let Some(change) = publisher
+            .create_change(operator.signer.key, base_hash)
+            .await
+    {
+        let chunks = change
+            .into_chunks(CHANGE_CHUNK_BYTES)
+            .map(Ok::<_, Infallible>);
+        let body = Body::from_stream(futures::stream::iter(chunks));
+        return Ok(([(header::CONTENT_TYPE, "application/octet-stream")], body).into_response());
+    }
     let json = publisher.encode_part(operator.signer.key).await;
-    let detail = "this gateway has no published edition that lists the signer";
+    let detail = "this gateway has no published edition that lists the signer, and that was signed whole or with --whole-extracts";
     let json = json.ok_or_else(|| Problem::new(ErrorCode::ManifestMismatch, detail))?;
-    Ok(([(header::CONTENT_TYPE, "application/json")], json))
+    Ok(([(header::CONTENT_TYPE, "application/json")], json).into_response())
 }
 
 /// Add to the calling signer's public shares
@@ -134,7 +156,7 @@ pub(super) async fn upload_public_shares(
 ) -> Result<StatusCode, Problem> {
     let (json, _body_permit) = operator.read_body(&bodies, body).await?;
     uploader
-        .commit_upload(move |state| create_public_shares_command(state, operator.signer, &json))
+        .commit_upload(move |state| create_public_shares_command(state, &operator.signer, &json))
         .await?;
     Ok(StatusCode::NO_CONTENT)
 }
@@ -156,7 +178,7 @@ pub(super) async fn upload_enrollment(
     let (json, _body_permit) = operator.read_body(&bodies, body).await?;
     uploader
         .commit_upload(move |state| {
-            create_enrollment_command(state, operator.signer, parse_body(&json)?)
+            create_enrollment_command(state, &operator.signer, parse_body(&json)?)
         })
         .await?;
     Ok(StatusCode::NO_CONTENT)

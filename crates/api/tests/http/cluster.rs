@@ -367,14 +367,18 @@ impl Cluster {
         }
         for name in ["client", "gateway-0", "gateway-1"] {
             let key = get_public_key(&derive_node_key(name));
-            document.requesters.push(RequesterEntry {
-                name: name.parse().unwrap(),
-                key,
-                retired: false,
-                former_gateway: None,
-            });
+            document.requesters.push(
+                RequesterEntry {
+                    name: name.parse().unwrap(),
+                    key,
+                    retired: false,
+                    former_gateway: None,
+                }
+                .into(),
+            );
         }
-        for RequesterEntry { name, key, .. } in &document.requesters[1..] {
+        for requester in &document.requesters[1..] {
+            let RequesterEntry { name, key, .. } = &**requester;
             let address = format!("{name}.invalid:1");
             document.gateways.push(GatewayEntry {
                 name: name.clone(),

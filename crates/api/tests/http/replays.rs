@@ -129,7 +129,7 @@ async fn gateway_whose_manifest_changes_a_group_key_serves_nothing_of_that_group
     for has_origin in [false, true] {
         let (mut cluster, leader, _) = Cluster::start(Default::default()).await;
         let follower = restart_follower(&mut cluster, |document| {
-            document.groups[0].id = document.groups.remove(0).id;
+            document.groups[0].id = document.groups.remove(0).id.clone();
             frostproof_evidence::fixture::enroll_signers(document);
         })
         .await;
@@ -188,7 +188,7 @@ async fn lagging_gateway_with_another_manifest_neither_denies_nor_misreports_a_u
             let follower = restart_follower(&mut cluster, |document| {
                 let removed = document.groups.remove(0);
                 if is_redefined {
-                    document.groups[0].id = removed.id;
+                    document.groups[0].id = removed.id.clone();
                     frostproof_evidence::fixture::enroll_signers(document);
                 }
             })

@@ -10,7 +10,7 @@ use anyhow::{Result, bail};
 use frostproof_client::{Client, Error, RequestState, SignRequest, SignedRequest};
 use frostproof_formats::encode_signature_file;
 use frostproof_protocol::{
-    Format, Manifest, Name, OpenpgpStatement, SigningKey, Statement, derive_request_id,
+    Format, GroupEntry, Record, Name, OpenpgpStatement, SigningKey, Statement, derive_request_id,
 };
 use frostproof_provision::files::{Access, replace_file};
 use futures::{StreamExt, stream};
@@ -84,7 +84,7 @@ fn explain_retirement(error: Error) -> anyhow::Error {
 /// `timeout` applies to all groups together.
 pub async fn export_keys_before_retirement(
     client: &Client,
-    manifest: &Manifest,
+    groups: &[Record<GroupEntry>],
     edition_directory: &Path,
     timeout: Duration,
 ) {
@@ -102,10 +102,10 @@ pub async fn export_keys_before_retirement(
         }
         anyhow::Ok(())
     };
-    let groups = (manifest.get_groups().values())
+    let groups = (groups.iter())
         .filter(|group| group.retired && group.formats.contains(&Format::Openpgp));
     let exports = stream::iter(groups).for_each_concurrent(MAX_CONCURRENT_EXPORTS, async |group| {
-        let id = group.get_id();
+        let id = &group.id;
         let result =
             tokio::time::timeout(timeout.saturating_sub(started_at.elapsed()), export_key(id))
                 .await;

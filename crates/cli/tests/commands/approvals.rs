@@ -149,7 +149,7 @@ fn replaced_requester_key_needs_approval() {
 fn added_requester_needs_approval() {
     let add_requester = |document: &mut ManifestDocument, requester: RequesterEntry| {
         document.groups[0].requesters.push(requester.name.clone());
-        document.requesters.push(requester);
+        document.requesters.push(requester.into());
     };
     check_widening(
         add_requester,

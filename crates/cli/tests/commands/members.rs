@@ -41,6 +41,50 @@ fn start_deployment() -> Shell {
     shell
 }
 
+#[test]
+fn incremental_edition_reaches_every_node_and_survives_restarts() {
+    let (mut shell, guide) = (Shell::start(), SetupGuide::reserve_ports());
+    for section in ["First edition", "Adding a group"] {
+        shell.run(&guide.read_section(section));
+    }
+    shell.run(FUNCTIONS_SCRIPT);
+    let output = shell.run(&guide.read_section("Many groups"));
+    assert!(
+        output.contains("added is-even; changed none; 1 unchanged"),
+        "{output}"
+    );
+    shell.run(
+        r#"wait_for_serial 3
+grep left-pad site/manifest.json
+build() {
+  sed -i "s/^serial = .*/serial = $1/" registry/change.toml
+  frostproof manifest build registry/change.toml --incremental --previous registry/edition-$2 --output-directory registry/edition-$1
+  frostproof manifest sign registry/edition-$1 --key-file offline/registry.key
+}
+build 4 3; build 6 3
+echo 'retired = true' >> registry/change.toml
+build 5 4
+frostproof manifest publish registry/edition-5
+frostproof manifest publish registry/edition-5
+wait_for_serial 5"#,
+    );
+    shell.assert_failure(
+        "frostproof manifest publish registry/edition-6",
+        "was not built on the committed serial 5",
+    );
+    // An empty gateway and an empty signer start from the first edition's files.
+    shell.run(
+        r#"for node in gateway-2 coordinator-0 alpha beta; do kill "$(cat $node/pid)"; wait "$(cat $node/pid)"; done
+rm -r gateway-2/data beta/data
+start gateway gateway-2; start coordinator coordinator-0; start signer alpha; start signer beta
+for url in $(echo $FROSTPROOF_URL | tr , ' '); do (FROSTPROOF_URL=$url; wait_for_serial 5); done
+echo text > file; frostproof sign --group left-pad file"#,
+    );
+    shell.assert_failure("frostproof sign --group is-even file", "retired");
+    let output = shell.run("frostproof manifest approve --config alpha/config.toml --yes");
+    assert!(output.contains("The group is retired"), "{output}");
+}
+
 const REMOVE_REQUESTER_SCRIPT: &str = r#"
 sed -i 's/, "gateway-2"\]/]/' registry/registry.toml
 publish 3

@@ -100,6 +100,29 @@ rekey() {
 }
 
 #[test]
+fn check_names_the_groups_that_depend_on_one_provider() {
+    let mut shell = import_group();
+    shell.run(&format!(
+        r#"sed -i '/^name = "s[0-5]"/a provider = "six"' plan.toml
+sed -i '/^name = "s\([6-9]\|10\)"/a provider = "five"' plan.toml
+{BUILD} --draft; for n in s? s??; do enroll $n; done; {BUILD}
+if grep -r provider edition; then false; fi"#
+    ));
+    let output = shell.run("frostproof manifest check edition --plan plan.toml");
+    let expected = "The loss of provider five stops no group.\n\
+        The loss of provider six stops 1 group(s):\n  g\n\
+        These signers have no provider in the plan, and count as unaffected: s11, s12, s13, s14.\n";
+    assert!(output.starts_with(expected), "{output}");
+
+    let output = shell.run(
+        r#"sed -i 's/serial = 1/serial = 2/; /^name = "s0"/a retired = true' plan.toml
+frostproof manifest build plan.toml --previous edition --output-directory next > /dev/null
+frostproof manifest check next --plan plan.toml"#,
+    );
+    assert_eq!(output.matches("stops 1 group(s)").count(), 2, "{output}");
+}
+
+#[test]
 fn payload_limit_follows_the_plan_and_not_the_public_shares() {
     let mut shell = import_group();
     let build_limits = format!(

@@ -8,15 +8,15 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use frostproof_protocol::{EditionHeader, Manifest, ManifestDocument, Signed};
 use frostproof_provision::{
-    ManifestUpdate,
+    ManifestPreamble, ManifestUpdate,
     files::{Access, replace_file},
-    load_manifest, load_node_manifest,
+    load_node_manifest,
     publication::{RegistryKeys, load_edition_header},
-    read_delivered_manifest, read_loaded_serial, read_manifest, save_manifest,
-    validate_manifest_update,
+    read_delivered_manifest, read_installed_manifest, read_loaded_serial, save_manifest,
+    validate_manifest, validate_manifest_update,
 };
 
 use crate::Config;
@@ -81,24 +81,22 @@ impl EditionFiles {
             false => None,
         };
         let (running, source, candidate) = if let Some(delivered) = delivered {
-            let file = read_manifest(&self.manifest_path)?;
+            let file = self.read_later_file(&delivered)?;
             let candidate = self
                 .check_candidate(&delivered, file)
                 .unwrap_or_else(|error| {
                     tracing::error!(%error, "ignoring the manifest file");
                     None
                 });
-            (Arc::new(delivered), ManifestSource::Copy, candidate)
+            (delivered, ManifestSource::Copy, candidate)
         } else if read_loaded_serial(&self.data_dir).is_some() {
             let accept = |manifest: Arc<Manifest>| check(&manifest).map(|()| manifest);
             let running = load_node_manifest(&self.manifest_path, &self.data_dir, None, accept)?;
             (running, ManifestSource::Files, None)
         } else {
-            (
-                Arc::new(load_manifest(&self.manifest_path)?),
-                ManifestSource::Seed,
-                None,
-            )
+            let seed = read_installed_manifest(&self.manifest_path, &self.data_dir, None)?;
+            validate_manifest(&seed).with_context(|| self.manifest_path.display().to_string())?;
+            (seed, ManifestSource::Seed, None)
         };
         if source != ManifestSource::Seed {
             self.update_gateway_list(running.get_document());
@@ -111,21 +109,31 @@ impl EditionFiles {
     }
 
     /// Returns the `manifest` file unless it is `running` or an earlier edition.
-    pub fn read_candidate(&self, running: &Manifest) -> Result<Option<Arc<Manifest>>> {
-        self.check_candidate(running, read_manifest(&self.manifest_path)?)
+    pub fn read_candidate(&self, running: &Arc<Manifest>) -> Result<Option<Arc<Manifest>>> {
+        self.check_candidate(running, self.read_later_file(running)?)
     }
 
-    fn check_candidate(&self, running: &Manifest, file: Manifest) -> Result<Option<Arc<Manifest>>> {
-        if file.get_document().serial < running.get_document().serial
-            || file.get_document() == running.get_document()
-        {
+    fn read_later_file(&self, running: &Arc<Manifest>) -> Result<Option<Arc<Manifest>>> {
+        if ManifestPreamble::read(&self.manifest_path)?.serial < running.get_document().serial {
             return Ok(None);
         }
+        let file = read_installed_manifest(&self.manifest_path, &self.data_dir, Some(running))?;
+        Ok(Some(file).filter(|file| file.get_digest() != running.get_digest()))
+    }
+
+    fn check_candidate(
+        &self,
+        running: &Manifest,
+        file: Option<Arc<Manifest>>,
+    ) -> Result<Option<Arc<Manifest>>> {
+        let Some(file) = file else {
+            return Ok(None);
+        };
         validate_manifest_update(running, &file).map_err(|error| {
             let (path, serial) = (self.manifest_path.display(), running.get_document().serial);
             anyhow::anyhow!("{path} cannot follow the loaded serial {serial}: {error}")
         })?;
-        Ok(Some(Arc::new(file)))
+        Ok(Some(file))
     }
 
     pub fn mark_copy_as_committed(&self) -> Result<()> {
@@ -155,8 +163,7 @@ impl EditionFiles {
 
     /// Writes `edition` to the `manifest` file, unless that is later or lists the same gateways.
     pub fn install_gateway_list(&self, edition: &ManifestDocument) -> Result<()> {
-        let file = read_manifest(&self.manifest_path)?;
-        let file = file.get_document();
+        let file = ManifestPreamble::read(&self.manifest_path)?;
         if file.serial <= edition.serial && file.gateways != edition.gateways {
             save_manifest(&self.manifest_path, edition)?;
         }

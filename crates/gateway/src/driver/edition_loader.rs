@@ -3,14 +3,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use frostproof_distribution::{GatewayFiles, Publisher, Reload, Reloads, Subscriber};
 use frostproof_protocol::{
     EditionHeader, Manifest, ManifestDocument, PublicKey, Signed, wire::encode_message,
 };
 use frostproof_provision::publication::RegistryKeys;
 use frostproof_replication::Replica;
-use frostproof_store::{EDITION_COMMAND_VERSION, EditionHead, StoreReader, StoredEdition};
+use frostproof_store::{EDITION_COMMAND_VERSION, EditionHead, StoreReader};
 use tokio::{sync::watch, time::Interval};
 
 use super::{
@@ -175,8 +175,7 @@ impl EditionLoader {
                 .state
                 .send_modify(|state| (state.head, state.failure) = (Some(head), failure));
         }
-        let result = (self.reader.read_edition().map_err(Into::into))
-            .and_then(|stored| self.run_edition(&stored.context("the store has lost it")?));
+        let result = self.run_edition();
         let failure = result.err().map(|error| {
             format!(
                 "this gateway does not run the committed serial {}: {error:#}",
@@ -195,9 +194,9 @@ impl EditionLoader {
         });
     }
 
-    fn run_edition(&mut self, stored: &StoredEdition) -> Result<()> {
+    fn run_edition(&mut self) -> Result<()> {
         let running = self.get_running();
-        let edition = self.verify_edition(stored, &running)?;
+        let edition = self.verify_edition(&running)?;
         let header = edition.build_signed_header();
         offer_header(&self.replica, header.clone());
         self.state.send_modify(|state| state.header = header);
@@ -214,6 +213,7 @@ impl EditionLoader {
 
         let mut reload = self.reloads.start_reload();
         reload.update.delivered = Some(manifest.clone());
+        reload.update.is_incremental = edition.signatures.records.is_some();
         if self.source == ManifestSource::Seed {
             reload.update.current = manifest.clone();
             check_deployment(running.get_document(), manifest.get_document())?;
@@ -233,8 +233,11 @@ impl EditionLoader {
             self.state
                 .send_modify(|state| state.candidate = Some(latest));
         }
-        self.publisher
-            .set_committed_edition(&manifest, edition.signatures);
+        self.publisher.set_committed_edition(
+            &manifest,
+            edition.signatures.json,
+            edition.signatures.records,
+        );
         match Arc::ptr_eq(&manifest, &running) {
             // The leader's refusals by this edition have waited for its commit.
             true => self.manifest.send_modify(|_| ()),
@@ -244,11 +247,15 @@ impl EditionLoader {
     }
 
     /// Reads the `manifest` file only if no other proof suffices.
-    fn verify_edition(&self, stored: &StoredEdition, running: &Arc<Manifest>) -> Result<Edition> {
+    fn verify_edition(&self, running: &Arc<Manifest>) -> Result<Edition> {
         let verify = || {
             let candidate = self.state.borrow().candidate.clone();
             let local_manifests = Vec::from_iter([running].into_iter().chain(&candidate));
-            Edition::from_committed(stored, &local_manifests, self.files.load_registry_keys())
+            Edition::from_committed(
+                &self.reader,
+                &local_manifests,
+                self.files.load_registry_keys(),
+            )
         };
         verify().or_else(|error| self.read_candidate().map_or(Err(error), |_| verify()))
     }

@@ -6,8 +6,8 @@ use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use frostproof_api::{EditionService, PublicationError};
 use frostproof_distribution::Publisher;
-use frostproof_protocol::{Hash, Manifest, PublicKey, Signature, json::parse_json};
-use frostproof_provision::publication::SignedManifest;
+use frostproof_protocol::{Canonical, Hash, Manifest, PublicKey, Signature, json::parse_json};
+use frostproof_provision::{IncrementalPublication, publication::SignedManifest, summarize_names};
 use frostproof_replication::{PrepareError, ReadBarrierError, Replica};
 use frostproof_store::{Command, EDITION_COMMAND_VERSION, EditionCommands, Response, StoreReader};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
@@ -21,7 +21,7 @@ use super::{
     edition_loader::{LoadState, offer_header},
     setup::list_peers,
 };
-use crate::{Edition, check_successor, editions::FileReports};
+use crate::{Edition, EditionSignatures, check_successor, editions::FileReports};
 
 /// About 1 MiB in the log ahead of a new request.
 const MAX_CONCURRENT_CHUNK_COUNT: usize = 16;
@@ -87,7 +87,7 @@ impl EditionLog {
                 .await
                 .map_err(create_unavailable_error)?;
             let (log, planned) = (self.clone(), edition.clone());
-            let Some(EditionCommands { chunks, commit }) =
+            let Some(EditionCommands { chunks, commit, .. }) =
                 run_blocking(move || log.plan_commands(&planned, authority)).await?
             else {
                 return Ok(());
@@ -130,31 +130,75 @@ impl EditionLog {
 
     async fn publish_signed_manifest(
         self,
-        json: Bytes,
+        body: Bytes,
         header_signature: Option<Signature>,
         token_hash: Hash,
     ) -> Result<u64, PublicationError> {
-        let (files, replica) = (self.files.clone(), self.replica.clone());
-        let verify = move || {
-            let SignedManifest {
-                manifest,
-                signatures,
-            } = parse_json(&json)?;
-            let edition = Edition {
-                manifest: Arc::new(Manifest::new(manifest).context("manifest")?),
-                signatures: Some(signatures),
-                header_signature,
-            };
-            edition.verify(&files.load_registry_keys()?)?;
-            // A stolen leader does not commit its own revocation.
-            offer_header(&replica, edition.build_signed_header());
-            Ok(edition)
+        let verify = || {
+            let (log, body) = (self.clone(), body.clone());
+            run_blocking(move || {
+                log.verify_publication(&body, header_signature)
+                    .map_err(create_refusal)
+            })
         };
-        let edition = run_blocking(move || verify().map_err(create_refusal)).await?;
+        let mut edition = verify().await?;
+        if edition.is_none() {
+            // This gateway may not have loaded the base yet.
+            self.read_barrier()
+                .await
+                .map_err(create_unavailable_error)?;
+            edition = verify().await?;
+        }
+        let edition = edition.ok_or_else(|| self.describe_missing_base())?;
         let serial = edition.manifest.get_document().serial;
         self.commit_edition(edition, Authority::Token(token_hash))
             .await?;
         Ok(serial)
+    }
+
+    /// Returns `None` for an incremental edition whose base this gateway lacks.
+    fn verify_publication(
+        &self,
+        body: &[u8],
+        header_signature: Option<Signature>,
+    ) -> anyhow::Result<Option<Edition>> {
+        let running = self.manifest.borrow().clone();
+        let edition = if IncrementalPublication::is_encoding(body) {
+            let candidate = self.load_state.borrow().candidate.clone();
+            let bases = Vec::from_iter([&running].into_iter().chain(&candidate));
+            let publication = IncrementalPublication::from_canonical_bytes(body)?;
+            match Edition::from_publication(&publication, header_signature, &bases)? {
+                Some(edition) => edition,
+                None => return Ok(None),
+            }
+        } else {
+            let signed: SignedManifest = parse_json(body)?;
+            let manifest =
+                Manifest::with_base(signed.manifest, Some(&running)).context("manifest")?;
+            Edition {
+                manifest: Arc::new(manifest),
+                signatures: EditionSignatures {
+                    json: Some(signed.signatures),
+                    records: None,
+                    header: header_signature,
+                },
+            }
+        };
+        edition.verify(&self.files.load_registry_keys()?)?;
+        // A stolen leader does not commit its own revocation.
+        offer_header(&self.replica, edition.build_signed_header());
+        Ok(Some(edition))
+    }
+
+    fn describe_missing_base(&self) -> PublicationError {
+        let running = self.manifest.borrow().clone();
+        match self.get_load_failure() {
+            Some(failure) => PublicationError::Unavailable(failure),
+            None => PublicationError::Refused(format!(
+                "the edition was not built on the committed serial {}: build it again, with that edition as --previous",
+                running.get_document().serial
+            )),
+        }
     }
 
     /// Returns `None` if `edition` is committed. The caller has passed a read barrier.
@@ -168,15 +212,12 @@ impl EditionLog {
                 "this gateway accepts publications once all gateways are upgraded, vote and run the same edition; until then, install an edition by hand",
             ));
         }
-        let stored = self
-            .reader
-            .read_edition()
-            .map_err(create_unavailable_error)?;
+        let head = self.reader.get_edition_head();
         let (running, load_state) = (
             self.manifest.borrow().clone(),
             self.load_state.borrow().clone(),
         );
-        if let Some(head) = stored.as_ref().map(|stored| stored.head)
+        if let Some(head) = head
             && ![&running, &edition.manifest]
                 .iter()
                 .any(|manifest| manifest.get_digest() == head.digest)
@@ -202,7 +243,30 @@ impl EditionLog {
             (FileReports(self.publisher.list_reported_files()).check_pinned_keys(edition))
                 .map_err(create_unavailable_error)?;
         }
-        Ok(edition.create_commands(stored.as_ref()))
+        if let EditionSignatures {
+            json: None,
+            records: Some(_),
+            ..
+        } = edition.signatures
+            && let Some(names) = summarize_names(
+                &self
+                    .publisher
+                    .list_nodes_of_earlier_release(&edition.manifest),
+            )
+        {
+            return Err(PublicationError::Refused(format!(
+                "{names} cannot load an incremental edition before an upgrade: sign it with --whole-extracts"
+            )));
+        }
+        let commands = (edition.create_commands(&self.reader, Some(&running)))
+            .map_err(create_unavailable_error)?;
+        // The commands replace the revision that they have read, which must be the one that was checked.
+        match commands.as_ref().map(|commands| commands.revision) {
+            Some(revision) if revision != head.map_or(0, |head| head.revision) + 1 => Err(
+                create_unavailable_error("another edition was committed during the call"),
+            ),
+            _ => Ok(commands),
+        }
     }
 
     async fn prepare_members(&self, manifest: &Manifest) -> Result<(), PublicationError> {
@@ -257,13 +321,13 @@ impl EditionService for EditionLog {
 
     fn publish_edition(
         &self,
-        json: Bytes,
+        body: Bytes,
         header_signature: Option<Signature>,
         token_hash: Hash,
     ) -> BoxFuture<'static, Result<u64, PublicationError>> {
         (self
             .clone()
-            .publish_signed_manifest(json, header_signature, token_hash))
+            .publish_signed_manifest(body, header_signature, token_hash))
         .boxed()
     }
 }

@@ -62,11 +62,9 @@ async fn take_step(log: &EditionLog) -> Result<(), PublicationError> {
             tracing::info!(version = next_version, "raised the command version");
         }
     } else if status.leading_term.is_some() && log.reader.get_edition_head().is_none() {
-        let signatures = log.publisher.get_signatures(running.get_document().serial);
-        let edition = Edition {
-            signatures,
-            ..running.into()
-        };
+        let mut edition = Edition::from(running);
+        edition.signatures.json =
+            (log.publisher).get_signatures(edition.manifest.get_document().serial);
         log.commit_edition(edition, Authority::Files).await?;
     } else if let Some(manifest) = &candidate
         && list_reports().is_installed(manifest, &voter_keys)

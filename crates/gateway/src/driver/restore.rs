@@ -176,18 +176,19 @@ fn select_edition(
     file_manifest: Arc<Manifest>,
 ) -> anyhow::Result<Arc<Manifest>> {
     let serial = file_manifest.get_document().serial;
-    let Some(stored) = reader
-        .read_edition()?
-        .filter(|stored| stored.head.serial > serial)
+    let Some(head) = reader
+        .get_edition_head()
+        .filter(|head| head.serial > serial)
     else {
         return Ok(file_manifest);
     };
     let files = EditionFiles::new(config);
-    let edition = Edition::from_committed(&stored, &[], files.load_registry_keys())
-        .with_context(|| describe_earlier_manifest(serial, stored.head.serial))?;
+    let edition = Edition::from_committed(reader, &[&file_manifest], files.load_registry_keys())
+        .with_context(|| describe_earlier_manifest(serial, head.serial))?;
     files.record_edition(&ManifestUpdate {
         current: file_manifest,
         delivered: Some(edition.manifest),
+        is_incremental: edition.signatures.records.is_some(),
     })
 }
 
@@ -196,11 +197,14 @@ fn create_edition_commands(
     reader: &StoreReader,
     manifest: &Arc<Manifest>,
 ) -> anyhow::Result<Option<EditionCommands>> {
-    let (stored, serial) = (reader.read_edition()?, manifest.get_document().serial);
-    if let Some(stored) = stored.as_ref().filter(|stored| stored.head.serial > serial) {
-        bail!(describe_earlier_manifest(serial, stored.head.serial));
+    let serial = manifest.get_document().serial;
+    if let Some(head) = reader
+        .get_edition_head()
+        .filter(|head| head.serial > serial)
+    {
+        bail!(describe_earlier_manifest(serial, head.serial));
     }
-    Ok(Edition::from(manifest.clone()).create_commands(stored.as_ref()))
+    Ok(Edition::from(manifest.clone()).create_commands(reader, Some(manifest))?)
 }
 
 fn describe_earlier_manifest(serial: u64, committed_serial: u64) -> String {

@@ -162,12 +162,15 @@ mod tests {
         let fixture = Fixture::new(1, 15, 10, 15);
         for cause in [FormerGateway::Replaced, FormerGateway::Stolen] {
             let mut document = fixture.manifest.get_document().clone();
-            document.requesters.push(RequesterEntry {
-                name: "former".parse().unwrap(),
-                key,
-                retired: true,
-                former_gateway: Some(cause),
-            });
+            document.requesters.push(
+                RequesterEntry {
+                    name: "former".parse().unwrap(),
+                    key,
+                    retired: true,
+                    former_gateway: Some(cause),
+                }
+                .into(),
+            );
             let manifest = Manifest::new(document).unwrap();
             let peer = find_replaced_peer(&manifest, key, ([127, 0, 0, 1], 7001).into());
             assert_eq!(peer.is_some(), cause == FormerGateway::Replaced);

@@ -31,13 +31,15 @@ fn retire_key_and_edit(
             key: PublicKey([0; 32]),
             retired: true,
             former_gateway,
-        },
+        }
+        .into(),
         RequesterEntry {
             name: "leader".parse().unwrap(),
             key: get_node_key("leader"),
             retired: false,
             former_gateway: None,
-        },
+        }
+        .into(),
     ];
     document.groups[1].requesters = document
         .requesters
@@ -138,7 +140,7 @@ fn new_leader_adopts_no_request_with_a_replaced_authorization() {
 fn leader_whose_manifest_changes_the_group_key_authorizes_nothing_again() {
     let (harness, _) = retire_key_and_edit(Some(FormerGateway::Replaced), |document| {
         let requesters = document.groups[1].requesters.clone();
-        document.groups[0].id = document.groups.remove(1).id;
+        document.groups[0].id = document.groups.remove(1).id.clone();
         document.groups[0].requesters = requesters;
     });
     let mut requester_keys =
@@ -156,12 +158,15 @@ fn list_other_gateway(document: &mut ManifestDocument) {
     });
     let gateway = &document.gateways[0];
     document.groups[1].requesters.push(gateway.name.clone());
-    document.requesters.push(RequesterEntry {
-        name: gateway.name.clone(),
-        key: gateway.key,
-        retired: false,
-        former_gateway: None,
-    });
+    document.requesters.push(
+        RequesterEntry {
+            name: gateway.name.clone(),
+            key: gateway.key,
+            retired: false,
+            former_gateway: None,
+        }
+        .into(),
+    );
 }
 
 fn list_needed_gateways(harness: &mut Harness) -> Vec<String> {

@@ -124,12 +124,15 @@ impl Harness {
         let name: Name = "client".parse().unwrap();
         (self.requester_key, self.is_dsse) = (get_node_key(&name), true);
         document.groups[1].requesters.push(name.clone());
-        document.requesters.push(RequesterEntry {
-            name,
-            key: self.requester_key,
-            retired: false,
-            former_gateway: None,
-        });
+        document.requesters.push(
+            RequesterEntry {
+                name,
+                key: self.requester_key,
+                retired: false,
+                former_gateway: None,
+            }
+            .into(),
+        );
         self.manifest = Arc::new(Manifest::new(document).unwrap());
         self.gateway.handle_manifest(self.manifest.clone());
     }
@@ -151,9 +154,8 @@ impl Harness {
     /// Commits `document`, which the gateway does not load yet.
     pub fn commit_edition(&mut self, document: ManifestDocument) -> Arc<Manifest> {
         let manifest = Arc::new(Manifest::new(document).unwrap());
-        let stored = self.reader.read_edition().unwrap();
-        let commands = Edition::from(manifest.clone()).create_commands(stored.as_ref());
-        for command in commands.unwrap().into_sequence() {
+        let commands = Edition::from(manifest.clone()).create_commands(&self.reader, None);
+        for command in commands.unwrap().unwrap().into_sequence() {
             self.commit_command(command);
         }
         manifest

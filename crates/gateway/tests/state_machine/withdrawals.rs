@@ -10,11 +10,14 @@ use crate::harness::{Harness, NO_DEADLINE, get_node_key};
 fn build_edition(harness: &Harness, format: Format, requesters: &[&str]) -> ManifestDocument {
     let mut document = harness.manifest.get_document().clone();
     document.serial += 1;
-    document.requesters = Vec::from(["client", "other"].map(|name| RequesterEntry {
-        name: name.parse().unwrap(),
-        key: get_node_key(name),
-        retired: false,
-        former_gateway: None,
+    document.requesters = Vec::from(["client", "other"].map(|name| {
+        RequesterEntry {
+            name: name.parse().unwrap(),
+            key: get_node_key(name),
+            retired: false,
+            former_gateway: None,
+        }
+        .into()
     }));
     for group in &mut document.groups {
         group.formats = vec![format];

@@ -11,7 +11,7 @@ use frostproof_api::{
 };
 use frostproof_gateway::{Edition, check_successor};
 use frostproof_protocol::{Format, Hash, Manifest, PublicKey, RequestId, get_public_key};
-use frostproof_provision::publication::{RegistryKeys, Signatures};
+use frostproof_provision::publication::{DigestScheme, RegistryKeys, Signatures};
 use frostproof_store::{EditionHead, RefusalCode, RequestResult, StoreEvent, StoreReader};
 use rand::RngExt;
 
@@ -160,19 +160,18 @@ impl Simulation {
         let Some(reader) = self.find_unloaded_edition(index) else {
             return;
         };
-        let stored = (reader.read_edition().expect("memory does not fail")).expect("it has a head");
+        let head = reader.get_edition_head().expect("it has a head");
         let running = self.get_loaded_manifest(index);
         let registry_key = get_public_key(&self.deployment.registry_key);
         let registry_keys = RegistryKeys::new("registry.pub".into(), vec![registry_key]);
-        let manifest = match Edition::from_committed(&stored, &[&running], Ok(registry_keys)) {
+        let manifest = match Edition::from_committed(&reader, &[&running], Ok(registry_keys)) {
             Ok(Edition { manifest, .. }) => {
                 if !self
                     .editions
                     .signed_manifests
                     .contains_key(&manifest.get_digest())
                 {
-                    self.editions.violation =
-                        Some(format!("a gateway runs the forged {:?}", stored.head));
+                    self.editions.violation = Some(format!("a gateway runs the forged {head:?}"));
                 }
                 (self.nodes[index].process)
                     .update_replica(|replica| replica.gateway.handle_manifest(manifest.clone()));
@@ -183,10 +182,7 @@ impl Simulation {
                 running
             }
         };
-        let load = Load {
-            head: stored.head,
-            manifest,
-        };
+        let load = Load { head, manifest };
         (self.editions.loads).insert((index, self.nodes[index].boot_count), load);
     }
 
@@ -254,12 +250,9 @@ impl Simulation {
             return;
         };
         let running = self.get_loaded_manifest(gateway_index);
-        let stored = reader.read_edition().expect("memory does not fail");
         let mut document = self.manifest.get_document().clone();
-        document.serial = stored
-            .as_ref()
+        document.serial = (reader.get_edition_head())
             .expect("the phase has committed one")
-            .head
             .serial
             + 1;
         let client_key = get_public_key(&self.deployment.client_key);
@@ -278,7 +271,8 @@ impl Simulation {
             false => self.sign_edition(manifest),
         };
         let commands = edition
-            .create_commands(stored.as_ref())
+            .create_commands(&reader, Some(&running))
+            .expect("memory does not fail")
             .expect("the serial is new");
         for chunk in commands.chunks {
             self.append_command(gateway_index, chunk);
@@ -287,12 +281,10 @@ impl Simulation {
     }
 
     fn commit_edition(&mut self, manifest: Arc<Manifest>) {
-        let stored = self
-            .log
-            .get_reader()
-            .read_edition()
-            .expect("memory does not fail");
-        let commands = self.sign_edition(manifest).create_commands(stored.as_ref());
+        let commands = (self
+            .sign_edition(manifest)
+            .create_commands(&self.log.get_reader(), None))
+        .expect("memory does not fail");
         for command in commands.expect("the edition is new").into_sequence() {
             self.append_command(0, command);
         }
@@ -300,9 +292,10 @@ impl Simulation {
 
     fn sign_edition(&mut self, manifest: Arc<Manifest>) -> Edition {
         (self.editions.signed_manifests).insert(manifest.get_digest(), manifest.clone());
-        Edition {
-            signatures: Some(Signatures::sign(&manifest, &self.deployment.registry_key)),
-            ..manifest.into()
-        }
+        let key = &self.deployment.registry_key;
+        let records = Signatures::sign_with_scheme(DigestScheme::Records, &manifest, key);
+        let mut edition = Edition::from(manifest);
+        edition.signatures.records = Some(records);
+        edition
     }
 }

@@ -1,8 +1,11 @@
 //! The manifest as it is written in JSON. An extract has the same form with fewer entries.
+//!
+//! Digests and stored editions hold the entries' Borsh encodings, so their fields cannot change.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use super::Record;
 use crate::{Enrollment, Format, Identifier, Name, PayloadLimit, Point, PublicKey, Signed};
 
 pub const MANIFEST_VERSION: u32 = 1;
@@ -17,9 +20,9 @@ pub struct ManifestDocument {
     /// The leader changes the Raft membership to match.
     pub gateways: Vec<GatewayEntry>,
     pub coordinators: Vec<CoordinatorEntry>,
-    pub requesters: Vec<RequesterEntry>,
-    pub signers: Vec<SignerEntry>,
-    pub groups: Vec<GroupEntry>,
+    pub requesters: Vec<Record<RequesterEntry>>,
+    pub signers: Vec<Record<SignerEntry>>,
+    pub groups: Vec<Record<GroupEntry>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -33,7 +36,7 @@ pub struct GatewayEntry {
     pub replication_address: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CoordinatorEntry {
     pub name: Name,
@@ -45,7 +48,7 @@ pub struct CoordinatorEntry {
 }
 
 /// A key that may authorize statements. A gateway's node key is listed here to serve token clients.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RequesterEntry {
     pub name: Name,
@@ -58,7 +61,9 @@ pub struct RequesterEntry {
 }
 
 /// Decides what becomes of the pending requests that a former gateway's key authorized.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum FormerGateway {
     /// The leader authorizes them again.
@@ -67,7 +72,7 @@ pub enum FormerGateway {
     Stolen,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SignerEntry {
     pub name: Name,
@@ -79,7 +84,7 @@ pub struct SignerEntry {
     pub retired: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GroupEntry {
     pub id: Name,
@@ -96,7 +101,7 @@ pub struct GroupEntry {
     pub retired: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MemberEntry {
     pub signer: Name,

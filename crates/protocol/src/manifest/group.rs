@@ -1,8 +1,8 @@
 //! One group of the manifest, with its names resolved.
 
-use std::collections::{HashMap, HashSet};
+use std::{collections::HashMap, sync::Arc};
 
-use super::{GroupEntry, RequesterEntry, SignerEntry};
+use super::{GroupEntry, ManifestDocument, Record};
 use crate::{
     Canonical, Format, GroupDescriptor, Hash, MAX_MEMBER_COUNT, MAX_PAYLOAD_BYTES, Member, Name,
     OpenpgpStatement, PayloadLimit, PublicKey, Statement,
@@ -21,6 +21,38 @@ pub struct Group {
     /// The keys of the group's requesters that are not retired.
     pub requester_keys: Vec<PublicKey>,
     pub retired: bool,
+    pub entry: Record<GroupEntry>,
+    /// The index in the document's `signers` of each member, by member index.
+    pub signer_indexes: Box<[u32]>,
+    /// The indexes in the document's `requesters`, of the retired ones too.
+    pub requester_indexes: Box<[u32]>,
+}
+
+/// Resolves the names in a document's groups.
+pub(super) struct NameIndex<'a> {
+    document: &'a ManifestDocument,
+    /// The index and the organization, which all groups of the signer share.
+    signers: HashMap<&'a str, (u32, Arc<str>)>,
+    requesters: HashMap<&'a str, u32>,
+}
+
+impl<'a> NameIndex<'a> {
+    /// Fails with the repeated name of a requester.
+    pub fn new(document: &'a ManifestDocument) -> Result<Self, &'a Name> {
+        let signers = (document.signers.iter().zip(0..))
+            .map(|(entry, index)| (&*entry.name, (index, entry.organization.as_str().into())));
+        let mut requesters = HashMap::with_capacity(document.requesters.len());
+        for (entry, index) in document.requesters.iter().zip(0..) {
+            if requesters.insert(&*entry.name, index).is_some() {
+                return Err(&entry.name);
+            }
+        }
+        Ok(Self {
+            document,
+            signers: signers.collect(),
+            requesters,
+        })
+    }
 }
 
 impl Group {
@@ -38,10 +70,8 @@ impl Group {
     }
 
     pub(super) fn resolve(
-        entry: &GroupEntry,
-        deployment_id: &Name,
-        signers: &HashMap<&Name, &SignerEntry>,
-        requesters: &HashMap<&Name, &RequesterEntry>,
+        entry: &Record<GroupEntry>,
+        names: &NameIndex<'_>,
     ) -> Result<Self, String> {
         check_size(usize::from(entry.threshold), entry.members.len())?;
         let PayloadLimit(max_payload_bytes) = entry.max_payload_bytes;
@@ -63,15 +93,18 @@ impl Group {
 
         let mut sorted_entries: Vec<_> = entry.members.iter().collect();
         sorted_entries.sort_by_key(|member| member.identifier.get_sort_key());
-        let mut organizations = HashSet::with_capacity(sorted_entries.len());
+        let mut signer_indexes = Vec::with_capacity(sorted_entries.len());
         let mut members: Vec<Member> = Vec::with_capacity(sorted_entries.len());
         let mut member_names = Vec::with_capacity(sorted_entries.len());
         let mut retired_member_mask = 0;
         for member in sorted_entries {
-            let signer = signers
-                .get(&member.signer)
+            let (signer_index, organization) = (names.signers.get(&*member.signer))
                 .ok_or_else(|| format!("member {} is not listed in signers", member.signer))?;
-            if !organizations.insert(&signer.organization) {
+            let signer = &names.document.signers[*signer_index as usize];
+            if members
+                .iter()
+                .any(|other| other.organization == *organization)
+            {
                 return Err(format!(
                     "organization {:?} has more than one member",
                     signer.organization
@@ -84,34 +117,38 @@ impl Group {
                 return Err(format!("identifier {} is repeated", member.identifier));
             }
             retired_member_mask |= u64::from(signer.retired) << members.len();
-            member_names.push(signer.name.clone());
+            member_names.push(member.signer.clone());
+            signer_indexes.push(*signer_index);
             members.push(Member {
                 identifier: member.identifier,
-                organization: signer.organization.clone(),
+                organization: organization.clone(),
                 operator_key: signer.key,
                 verifying_share: member.verifying_share,
             });
         }
 
         let mut requester_keys = Vec::with_capacity(entry.requesters.len());
+        let mut requester_indexes = Vec::with_capacity(entry.requesters.len());
         for name in &entry.requesters {
-            let requester = requesters
-                .get(name)
+            let index = *(names.requesters.get(&**name))
                 .ok_or_else(|| format!("requester {name} is not listed in requesters"))?;
+            requester_indexes.push(index);
+            let requester = &names.document.requesters[index as usize];
             if !requester.retired {
                 requester_keys.push(requester.key);
             }
         }
 
         let descriptor = GroupDescriptor {
-            deployment_id: deployment_id.clone(),
+            deployment_id: names.document.deployment_id.clone(),
             group_id: entry.id.clone(),
             threshold: entry.threshold,
             group_key: entry.group_key,
             members,
         };
         Ok(Self {
-            descriptor_hash: descriptor.compute_hash(),
+            // One call of the hash function is faster than one for each field.
+            descriptor_hash: Hash::digest(&descriptor.to_canonical_bytes()),
             descriptor,
             member_names,
             retired_member_mask,
@@ -119,6 +156,9 @@ impl Group {
             max_payload_bytes: entry.max_payload_bytes,
             requester_keys,
             retired: entry.retired,
+            entry: entry.clone(),
+            signer_indexes: signer_indexes.into(),
+            requester_indexes: requester_indexes.into(),
         })
     }
 }

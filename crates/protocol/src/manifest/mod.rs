@@ -1,9 +1,12 @@
 //! The manifest, checked for structure and indexed. Curve checks are the provision crate's job.
 
+mod change;
+mod content;
 mod document;
 mod edition_header;
 mod group;
-mod records;
+mod group_index;
+mod record;
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -12,10 +15,13 @@ use std::{
 
 use serde::Deserialize;
 
+pub use change::EditionChange;
+pub use content::Content;
 pub use document::*;
 pub use edition_header::EditionHeader;
 pub use group::Group;
-pub use records::{EditionRecords, RecordKey, RecordKind};
+use group_index::GroupIndex;
+pub use record::Record;
 
 use crate::{
     Hash, Name, PublicKey,
@@ -30,8 +36,8 @@ pub enum ManifestError {
     Version(u32),
     #[error("{entry}: {cause}")]
     Entry { entry: String, cause: String },
-    #[error("the records of kind {0:?} are malformed or incomplete")]
-    Records(RecordKind),
+    #[error("invalid change of an edition: {0}")]
+    Change(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -54,82 +60,66 @@ pub struct Peer {
 #[derive(Debug)]
 pub struct Manifest {
     document: ManifestDocument,
-    groups_by_id: BTreeMap<Name, Arc<Group>>,
-    groups_by_hash: HashMap<Hash, Arc<Group>>,
+    index: GroupIndex,
     peers: HashMap<PublicKey, Peer>,
+    content_digest: OnceLock<(Hash, u64)>,
     digest: OnceLock<Hash>,
 }
 
-impl Manifest {
+impl ManifestDocument {
     pub fn from_json(bytes: &[u8]) -> Result<Self, ManifestError> {
         #[derive(Deserialize)]
         struct VersionField {
             version: u32,
         }
         // Another version may have other fields, and then the version is the cause to report.
-        Self::new(parse_json(bytes).map_err(|error| match parse_json(bytes) {
+        parse_json(bytes).map_err(|error| match parse_json(bytes) {
             Ok(VersionField { version }) if version != MANIFEST_VERSION => {
                 ManifestError::Version(version)
             }
             _ => error.into(),
-        })?)
+        })
+    }
+}
+
+impl Manifest {
+    pub fn from_json(bytes: &[u8]) -> Result<Self, ManifestError> {
+        Self::new(ManifestDocument::from_json(bytes)?)
     }
 
     pub fn new(document: ManifestDocument) -> Result<Self, ManifestError> {
+        Self::with_base(document, None)
+    }
+
+    /// Equals [`Self::new`], but shares with `base` each entry and group that has not changed.
+    pub fn with_base(
+        mut document: ManifestDocument,
+        base: Option<&Self>,
+    ) -> Result<Self, ManifestError> {
         if document.version != MANIFEST_VERSION {
             return Err(ManifestError::Version(document.version));
         }
-        let peers = index_peers(&document)?;
-        let signers = document
-            .signers
-            .iter()
-            .map(|signer| (&signer.name, signer))
-            .collect();
-        let mut requesters = HashMap::new();
-        for requester in &document.requesters {
-            if requesters.insert(&requester.name, requester).is_some() {
-                return Err(create_entry_error(
-                    "requester",
-                    &requester.name,
-                    "the name is repeated",
-                ));
-            }
-        }
-
-        let mut groups_by_id = BTreeMap::new();
-        let mut groups_by_hash = HashMap::with_capacity(document.groups.len());
-        let mut group_keys = HashSet::with_capacity(document.groups.len());
-        for entry in &document.groups {
-            let group = Group::resolve(entry, &document.deployment_id, &signers, &requesters)
-                .map(Arc::new)
-                .map_err(|cause| create_entry_error("group", &entry.id, cause))?;
-            if groups_by_id
-                .insert(entry.id.clone(), group.clone())
-                .is_some()
-            {
-                return Err(create_entry_error("group", &entry.id, "the id is repeated"));
-            }
-            if !group_keys.insert(entry.group_key) {
-                return Err(create_entry_error(
-                    "group",
-                    &entry.id,
-                    "another group has the same group_key",
-                ));
-            }
-            groups_by_hash.insert(group.descriptor_hash, group);
+        if let Some(base) = base {
+            share_records(&mut document.requesters, &base.document.requesters);
+            share_records(&mut document.signers, &base.document.signers);
         }
         Ok(Self {
+            peers: index_peers(&document)?,
+            index: GroupIndex::new(&mut document, base)?,
             document,
-            groups_by_id,
-            groups_by_hash,
-            peers,
+            content_digest: OnceLock::new(),
             digest: OnceLock::new(),
         })
     }
 
-    /// Identifies the edition. The first call hashes the whole document.
+    /// Identifies the edition. The first call blocks like that of [`Self::get_content_digest`].
     pub fn get_digest(&self) -> Hash {
-        *self.digest.get_or_init(|| self.document.compute_digest())
+        *(self.digest).get_or_init(|| self.document.compute_digest(self.get_content_digest().0))
+    }
+
+    /// The first call runs [`Content::compute_digest`].
+    pub fn get_content_digest(&self) -> (Hash, u64) {
+        *(self.content_digest).get_or_init(|| self.document.get_content().compute_digest())
     }
 
     /// Takes time in proportion to the number of requesters.
@@ -143,22 +133,52 @@ impl Manifest {
     }
 
     pub fn get_group(&self, id: &str) -> Option<&Arc<Group>> {
-        self.groups_by_id.get(id)
+        self.index.groups_by_id.get(id)
     }
 
     pub fn get_group_by_hash(&self, descriptor_hash: &Hash) -> Option<&Arc<Group>> {
-        self.groups_by_hash.get(descriptor_hash)
+        (self.find_group_index(descriptor_hash)).map(|index| &self.index.groups[index])
+    }
+
+    /// Returns the index in [`Self::get_ordered_groups`].
+    pub fn find_group_index(&self, descriptor_hash: &Hash) -> Option<usize> {
+        Some(*self.index.indexes_by_hash.get(descriptor_hash)? as usize)
+    }
+
+    pub fn has_group_key(&self, group_key: &PublicKey) -> bool {
+        self.index.group_keys.contains(group_key)
+    }
+
+    /// In the order of the document.
+    pub fn get_ordered_groups(&self) -> &[Arc<Group>] {
+        &self.index.groups
+    }
+
+    /// Skips the groups that this manifest shares with `other`, without reading them.
+    /// The result includes each changed group, and may include others: see [`Self::with_base`].
+    pub fn iter_changed_groups<'a>(
+        &'a self,
+        other: Option<&'a Self>,
+    ) -> impl Iterator<Item = &'a Arc<Group>> + Clone {
+        let others = other.map_or(&[][..], Self::get_ordered_groups);
+        (self.index.groups.iter().enumerate())
+            .filter(|(index, group)| {
+                !others
+                    .get(*index)
+                    .is_some_and(|other| Arc::ptr_eq(group, other))
+            })
+            .map(|(_, group)| group)
     }
 
     pub fn get_groups(&self) -> &BTreeMap<Name, Arc<Group>> {
-        &self.groups_by_id
+        &self.index.groups_by_id
     }
 
     pub fn get_peer(&self, key: &PublicKey) -> Option<&Peer> {
         self.peers.get(key)
     }
 
-    pub fn get_signer(&self, operator_key: &PublicKey) -> Option<&SignerEntry> {
+    pub fn get_signer(&self, operator_key: &PublicKey) -> Option<&Record<SignerEntry>> {
         let peer = self
             .get_peer(operator_key)
             .filter(|peer| peer.role == Role::Signer)?;
@@ -170,6 +190,14 @@ impl Manifest {
             .get_peer(key)
             .filter(|peer| peer.role == Role::Coordinator)?;
         self.document.coordinators.get(peer.index)
+    }
+}
+
+fn share_records<T: PartialEq>(records: &mut [Record<T>], base: &[Record<T>]) {
+    for (record, other) in records.iter_mut().zip(base) {
+        if !record.is_shared_with(other) && record == other {
+            *record = other.clone();
+        }
     }
 }
 

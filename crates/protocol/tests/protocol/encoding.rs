@@ -79,7 +79,7 @@ fn create_package() -> CommitmentPackage {
 fn manifest_objects_match_their_golden_files() {
     let create_member = |byte, organization: &str| Member {
         identifier: Identifier([byte; 32]),
-        organization: organization.to_owned(),
+        organization: organization.into(),
         operator_key: PublicKey([byte + 1; 32]),
         verifying_share: Point([byte + 2; 32]),
     };

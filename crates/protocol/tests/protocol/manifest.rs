@@ -1,6 +1,9 @@
 //! How a manifest document becomes descriptors, and what each structural error says.
 
+use std::collections::BTreeMap;
+
 use frostproof_protocol::*;
+use proptest::prelude::*;
 use serde_json::{Value, json};
 
 fn encode_bytes(byte: u8) -> String {
@@ -46,7 +49,7 @@ fn members_are_sorted_by_numeric_identifier_and_retired_requesters_are_dropped()
         .unwrap();
     let names: Vec<&str> = group.member_names.iter().map(|name| &**name).collect();
     assert_eq!(names, ["signer-1", "signer-2", "signer-0"]);
-    assert_eq!(group.descriptor.members[2].organization, "Organization 0");
+    assert_eq!(&*group.descriptor.members[2].organization, "Organization 0");
     assert_eq!(group.requester_keys, [PublicKey([0x20; 32])]);
     assert_eq!(group.descriptor.get_required_accuser_count(), 2);
 }
@@ -190,45 +193,66 @@ fn each_error_names_the_entry_and_the_cause() {
     }
 }
 
-fn split_into_records(document: &Value) -> (Manifest, EditionRecords) {
-    let manifest = Manifest::from_json(document.to_string().as_bytes()).unwrap();
-    let records = manifest.get_document().iter_records().collect();
-    (manifest, records)
+fn parse_manifest(document: &Value) -> Manifest {
+    Manifest::from_json(document.to_string().as_bytes()).unwrap()
+}
+
+/// `entries` maps the index in each name to the entry's rank in the list, and to its `retired`.
+fn build_requesters(entries: &BTreeMap<u8, (u8, bool)>) -> ManifestDocument {
+    let mut document = parse_manifest(&create_document())
+        .get_document()
+        .copy_header();
+    let mut entries = Vec::from_iter(entries);
+    entries.sort_by_key(|(_, (rank, _))| *rank);
+    document.requesters = Vec::from_iter(entries.into_iter().map(|(index, (_, retired))| {
+        let entry =
+            json!({"name": format!("r{index}"), "key": encode_bytes(1), "retired": retired});
+        serde_json::from_value(entry).unwrap()
+    }));
+    document
+}
+
+proptest! {
+    #[test]
+    fn change_turns_its_base_into_the_next_document(
+        lists in prop::array::uniform2(prop::collection::btree_map(0..12u8, (0..2u8, any::<bool>()), 0..12)),
+        chunk_bytes in 1..200usize,
+    ) {
+        let [base, next] = lists.each_ref().map(build_requesters);
+        let chunks = EditionChange::between(Some(&base), &next).into_chunks(chunk_bytes);
+        let bytes = Vec::from_iter(chunks).concat();
+        prop_assert_eq!(EditionChange::decode(&bytes).unwrap().apply(Some(base)).unwrap(), next);
+        prop_assert!(EditionChange::decode(&bytes[..bytes.len() - 1]).is_err());
+        prop_assert!(EditionChange::decode(&[&bytes[..], &[0]].concat()).is_err());
+    }
 }
 
 #[test]
-fn records_restore_the_document_and_an_insertion_changes_two() {
+fn insertion_changes_one_record_and_needs_its_base() {
     let mut document = create_document();
-    let (original, original_records) = split_into_records(&document);
+    let original = parse_manifest(&document);
     let added = json!({"name": "added", "organization": "Added", "key": encode_bytes(9)});
-    document["signers"].as_array_mut().unwrap().insert(0, added);
-    let (changed, mut records) = split_into_records(&document);
-    assert_eq!(
-        ManifestDocument::from_records(&records).unwrap(),
-        *changed.get_document()
-    );
-    let changes = (records.iter()).filter(|(key, value)| original_records.get(key) != Some(value));
-    assert_eq!(changes.count(), 2);
+    document["signers"].as_array_mut().unwrap().insert(1, added);
+    let changed = parse_manifest(&document);
+    let change = EditionChange::between(Some(original.get_document()), changed.get_document());
+    assert_eq!(change.count_records(), 1);
     assert_ne!(original.get_digest(), changed.get_digest());
-
-    records.remove(&RecordKey::new(RecordKind::Signer, "signer-1"));
-    let error = ManifestDocument::from_records(&records).unwrap_err();
-    assert!(matches!(error, ManifestError::Records(RecordKind::Signer)));
+    assert!(matches!(change.apply(None), Err(ManifestError::Change(_))));
 }
 
 #[test]
 fn digest_is_stable_and_covers_the_serial_and_the_order() {
     let mut document = create_document();
-    let digest = split_into_records(&document).0.get_digest();
+    let digest = parse_manifest(&document).get_digest();
     // Stores and signed headers hold it.
     assert_eq!(
         digest.to_string(),
-        "5663c5bbbe3c5c8366205de73b59cb91f46a60de18475b00ae090a5fae45d557"
+        "f5ef3e38df8986a14103560f38aafc6d684daf21c943560a75c4bba88ccb2b74"
     );
     assert_ne!(
         parse_modified("/serial", json!(2)).unwrap().get_digest(),
         digest
     );
     document["groups"].as_array_mut().unwrap().reverse();
-    assert_ne!(split_into_records(&document).0.get_digest(), digest);
+    assert_ne!(parse_manifest(&document).get_digest(), digest);
 }

@@ -1,6 +1,7 @@
 //! Builds an edition of the manifest from the registry's plan and what the signers sent.
 
 mod plan;
+mod providers;
 mod readiness;
 mod share_table;
 
@@ -10,12 +11,13 @@ use std::{
 };
 
 use frostproof_protocol::{
-    Enrollment, GatewayEntry, GroupEntry, MANIFEST_VERSION, Manifest, ManifestDocument,
+    Enrollment, GatewayEntry, GroupEntry, MANIFEST_VERSION, Manifest, ManifestDocument, Record,
     RequesterEntry, Signed, SignerEntry,
 };
 use serde::de::DeserializeOwned;
 
 pub use plan::{GroupDefaults, GroupPlan, Plan, SignerPlan};
+pub use providers::{ProviderReport, report_providers};
 pub use readiness::{UnreadyGroup, check_successors, remove_unready_groups};
 use share_table::ShareTable;
 
@@ -23,8 +25,9 @@ use crate::{
     Extractor, PublicShares, Result, check_manifest_update,
     enrollment::{list_groups_by_signer, list_unenrolled_groups},
     error::ResultExt,
+    extract::copy_with_enrollment,
     files::{Access, list_json_files, read_versioned_json},
-    map_in_parallel, save_manifest, validate_manifest,
+    map_in_parallel, save_manifest, validate_changes,
 };
 
 const MAX_SUBMISSION_BYTES: u64 = 64 << 20;
@@ -45,7 +48,7 @@ pub fn read_submissions<T: DeserializeOwned + Send>(directory: &Path) -> Result<
 /// Returns a validated manifest, which may still lack enrollments: see `check_enrollments`.
 ///
 /// `previous` supplies the public shares and enrollments that have not changed, and the result is
-/// a permitted update of it.
+/// a permitted update of it. If the plan keeps omitted groups, only the changes are validated.
 pub fn build_manifest(
     plan: &Plan,
     public_shares: &[PublicShares],
@@ -54,19 +57,54 @@ pub fn build_manifest(
 ) -> Result<Manifest> {
     plan.check_addresses()?;
     let groups = ShareTable::new(plan, public_shares, previous)?.build_groups()?;
-    let document = create_document(plan, groups);
-    let draft = Manifest::new(document).with_subject("invalid plan")?;
-    let document = attach_enrollments(&draft, enrollments, previous);
-    let manifest = Manifest::new(document).expect("enrollments do not affect the structure");
+    let base = previous.filter(|_| plan.keeps_omitted_groups);
+    let mut document = create_document(plan, merge_groups(base, groups));
+    keep_enrollments(&mut document, previous);
+    let mut manifest = Manifest::with_base(document, previous).with_subject("invalid plan")?;
+    if !enrollments.is_empty() {
+        let document = attach_enrollments(&manifest, enrollments);
+        manifest = Manifest::with_base(document, Some(&manifest))
+            .expect("enrollments do not affect the structure");
+    }
     if let Some(previous) = previous {
         check_former_gateways(previous, &manifest)?;
         check_manifest_update(previous, &manifest)?;
     }
-    validate_manifest(&manifest)?;
+    validate_changes(base, &manifest, |_| false)?;
     Ok(manifest)
 }
 
-fn create_document(plan: &Plan, groups: Vec<GroupEntry>) -> ManifestDocument {
+/// Each of `groups` replaces the group of `base` with its id, or follows them all.
+fn merge_groups(base: Option<&Manifest>, groups: Vec<GroupEntry>) -> Vec<Record<GroupEntry>> {
+    let mut merged = base.map_or(Vec::new(), |base| base.get_document().groups.clone());
+    let mut replaced_indexes = HashSet::new();
+    for entry in groups {
+        let index = base
+            .and_then(|base| base.find_group_index(&base.get_group(&entry.id)?.descriptor_hash));
+        // A second entry with one id is appended, so that the manifest rejects it.
+        match index.filter(|index| replaced_indexes.insert(*index)) {
+            Some(index) => merged[index] = entry.into(),
+            None => merged.push(entry.into()),
+        }
+    }
+    merged
+}
+
+fn keep_enrollments(document: &mut ManifestDocument, previous: Option<&Manifest>) {
+    for signer in &mut document.signers {
+        let earlier = previous.and_then(|manifest| manifest.get_signer(&signer.key));
+        let Some(earlier) = earlier.filter(|entry| entry.organization == signer.organization)
+        else {
+            continue;
+        };
+        *signer = match (&earlier.name, earlier.retired) == (&signer.name, signer.retired) {
+            true => earlier.clone(),
+            false => copy_with_enrollment(signer, earlier.enrollment.as_ref()),
+        };
+    }
+}
+
+fn create_document(plan: &Plan, groups: Vec<Record<GroupEntry>>) -> ManifestDocument {
     let gateway_requesters = plan.gateways.iter().map(|gateway| RequesterEntry {
         name: gateway.name.clone(),
         key: gateway.key,
@@ -86,52 +124,44 @@ fn create_document(plan: &Plan, groups: Vec<GroupEntry>) -> ManifestDocument {
         serial: plan.serial,
         gateways: plan.gateways.clone(),
         coordinators: plan.coordinators.clone(),
-        requesters: gateway_requesters.chain(plan.requesters.clone()).collect(),
-        signers: signers.collect(),
+        requesters: (gateway_requesters.chain(plan.requesters.clone()))
+            .map(Record::from)
+            .collect(),
+        signers: signers.map(Record::from).collect(),
         groups,
     }
 }
 
 /// Gives each signer the enrollment that leaves the fewest of its groups out, among those that
-/// keep every group that it accepts in `previous`: evidence must stay checkable.
-fn attach_enrollments(
-    draft: &Manifest,
-    enrollments: &[Signed<Enrollment>],
-    previous: Option<&Manifest>,
-) -> ManifestDocument {
-    let previous_signers = previous.map(|manifest| &manifest.get_document().signers);
-    let previous_signers = previous_signers.into_iter().flatten();
+/// keep every group that it accepts in `draft`: evidence must stay checkable.
+fn attach_enrollments(draft: &Manifest, enrollments: &[Signed<Enrollment>]) -> ManifestDocument {
     let mut candidates: HashMap<_, Vec<_>> = HashMap::new();
-    for enrollment in previous_signers
-        .filter_map(|signer| signer.enrollment.as_ref())
-        .chain(enrollments)
-    {
+    for enrollment in enrollments {
         let identity = (enrollment.body.operator_key, &enrollment.body.organization);
         candidates.entry(identity).or_default().push(enrollment);
     }
 
     let mut document = draft.get_document().clone();
-    for (signer, groups) in document
-        .signers
-        .iter_mut()
-        .zip(list_groups_by_signer(draft))
-    {
-        let candidates = candidates.get(&(signer.key, &signer.organization));
-        let candidates = candidates.into_iter().flatten().copied();
-        let earlier =
-            previous.and_then(|manifest| manifest.get_signer(&signer.key)?.enrollment.as_ref());
+    let signers = document.signers.iter_mut();
+    for (signer, groups) in signers.zip(list_groups_by_signer(draft)) {
+        let Some(candidates) = candidates.get(&(signer.key, &signer.organization)) else {
+            continue;
+        };
+        let earlier = signer.enrollment.as_ref();
         let hashes: HashSet<_> = earlier
             .iter()
             .flat_map(|enrollment| &enrollment.body.descriptor_hashes)
             .collect();
         let mut accepted_groups = groups.clone();
         accepted_groups.retain(|group| hashes.contains(&group.descriptor_hash));
-        signer.enrollment = candidates
+        let best = (earlier.into_iter().chain(candidates.iter().copied()))
             .filter(|enrollment| {
                 list_unenrolled_groups(Some(enrollment), &accepted_groups).is_empty()
             })
-            .min_by_key(|enrollment| list_unenrolled_groups(Some(enrollment), &groups).len())
-            .cloned();
+            .min_by_key(|enrollment| list_unenrolled_groups(Some(enrollment), &groups).len());
+        if best != earlier {
+            *signer = copy_with_enrollment(signer, best);
+        }
     }
     document
 }

@@ -26,6 +26,9 @@ pub struct Plan {
     pub group_defaults: GroupDefaults,
     #[serde(default)]
     pub groups: Vec<GroupPlan>,
+    /// Whether the previous edition's groups that `groups` omits stay as they are.
+    #[serde(skip)]
+    pub keeps_omitted_groups: bool,
 }
 
 impl Plan {
@@ -65,6 +68,8 @@ pub struct SignerPlan {
     pub name: Name,
     pub organization: String,
     pub key: PublicKey,
+    /// A label for the signer's hosting provider. It is no part of the manifest.
+    pub provider: Option<Name>,
     #[serde(default)]
     pub retired: bool,
 }

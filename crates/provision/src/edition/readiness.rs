@@ -2,11 +2,11 @@
 
 use std::collections::{HashMap, HashSet};
 
-use frostproof_protocol::{GroupEntry, Manifest, ManifestDocument};
+use frostproof_protocol::{GroupEntry, Manifest, ManifestDocument, PublicKey};
 
 use super::{
     GroupPlan, Plan, create_document,
-    share_table::{ShareTable, is_same_share, list_previous_shares},
+    share_table::{ShareTable, find_previous_share, is_same_share},
 };
 use crate::{
     Error, PublicShares, Result, error::ResultExt, map_in_parallel, summarize_names, validate_group,
@@ -27,7 +27,6 @@ pub fn remove_unready_groups(
     previous: Option<&Manifest>,
 ) -> Result<Vec<UnreadyGroup>> {
     let is_new = |id: &str| previous.is_none_or(|manifest| manifest.get_group(id).is_none());
-    let previous_shares: HashMap<_, _> = list_previous_shares(previous).collect();
     let mut known_shares = HashSet::new();
     for PublicShares {
         operator_key,
@@ -36,8 +35,8 @@ pub fn remove_unready_groups(
     } in public_shares.iter_mut().rev()
     {
         shares.retain(|id, share| {
-            let is_published = (previous_shares.get(&(*operator_key, id)))
-                .is_some_and(|published| is_same_share(published, share));
+            let is_published = find_previous_share(previous, operator_key, id)
+                .is_some_and(|published| is_same_share(&published, share));
             (is_new(id) || is_published) && known_shares.insert((*operator_key, id.clone()))
         });
     }
@@ -62,7 +61,7 @@ pub fn remove_unready_groups(
                 .iter()
                 .map(|member| signers[&member.signer].clone())
                 .collect(),
-            groups: vec![entry],
+            groups: vec![entry.into()],
             ..document.copy_header()
         });
         let extract = extract.with_subject(format_args!("the entry of group {id}"))?;
@@ -72,15 +71,15 @@ pub fn remove_unready_groups(
         is_new(&group.id).then(|| validate_entry(table.build_single_group(group)?))
     });
 
-    let previous_groups = previous
-        .into_iter()
-        .flat_map(|manifest| &manifest.get_document().groups);
-    let mut group_keys: HashSet<_> = previous_groups.map(|entry| entry.group_key).collect();
+    let mut group_keys = HashSet::new();
+    let mut is_new_key = |key: PublicKey| {
+        previous.is_none_or(|manifest| !manifest.has_group_key(&key)) && group_keys.insert(key)
+    };
     let mut unready_groups = Vec::new();
     for (group, result) in std::mem::take(&mut plan.groups).into_iter().zip(results) {
         let cause = match result {
             Some(Err(cause)) => cause,
-            Some(Ok(group_key)) if !group_keys.insert(group_key) => {
+            Some(Ok(group_key)) if !is_new_key(group_key) => {
                 let subject = format_args!("group {}", group.id);
                 Error::new(subject, "another group has the same group_key")
             }
@@ -120,38 +119,41 @@ pub fn check_successors(
     let previously_retired_signers: HashSet<_> = (previous.signers.iter())
         .filter_map(|signer| signer.retired.then_some(&signer.name))
         .collect();
-    let previous_groups: HashMap<_, _> =
-        (previous.groups.iter().map(|entry| (&entry.id, entry))).collect();
-    for group in &plan.groups {
-        let Some(entry) = previous_groups
-            .get(&group.id)
-            .filter(|entry| !entry.retired)
-        else {
-            continue;
+    let planned_groups: HashMap<_, _> =
+        (plan.groups.iter().map(|group| (&group.id, group))).collect();
+    for entry in previous.groups.iter().filter(|entry| !entry.retired) {
+        let (is_retired, formats, requesters) = match planned_groups.get(&entry.id) {
+            Some(group) => (
+                group.retired,
+                group.get_formats(defaults),
+                group.get_requesters(defaults),
+            ),
+            None => (false, &entry.formats[..], &entry.requesters[..]),
         };
         let is_below_threshold = |retired_signers: &HashSet<_>| {
-            let members = (group.members.iter()).filter(|name| !retired_signers.contains(name));
+            let members =
+                (entry.members.iter()).filter(|member| !retired_signers.contains(&member.signer));
             members.count() < entry.threshold.into()
         };
-        let change = if group.retired {
+        let change = if is_retired {
             "retires it".to_owned()
         } else if is_below_threshold(&retired_signers)
             && !is_below_threshold(&previously_retired_signers)
         {
             "retires too many of its members".to_owned()
-        } else if let Some(format) = (entry.formats.iter()).find(|format| {
-            successor_formats.contains(format) && !group.get_formats(defaults).contains(format)
-        }) {
+        } else if let Some(format) = (entry.formats.iter())
+            .find(|format| successor_formats.contains(format) && !formats.contains(format))
+        {
             format!("removes its format {format}")
-        } else if let Some(name) = (entry.requesters.iter()).find(|name| {
-            successor_requesters.contains(name) && !group.get_requesters(defaults).contains(name)
-        }) {
+        } else if let Some(name) = (entry.requesters.iter())
+            .find(|name| successor_requesters.contains(name) && !requesters.contains(name))
+        {
             format!("removes its requester {name}")
         } else {
             continue;
         };
         return Err(Error::new(
-            format_args!("group {}", group.id),
+            format_args!("group {}", entry.id),
             format_args!(
                 "the plan {change}, but the edition would lack a possible successor ({successor_ids})"
             ),

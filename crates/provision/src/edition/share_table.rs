@@ -15,23 +15,22 @@ pub(super) struct ShareTable<'a> {
     shares: HashMap<(PublicKey, &'a Name), PublicShare>,
     signers: HashMap<&'a Name, &'a SignerPlan>,
     plan: &'a Plan,
+    previous: Option<&'a Manifest>,
 }
 
-pub(super) fn list_previous_shares(
+pub(super) fn find_previous_share(
     previous: Option<&Manifest>,
-) -> impl Iterator<Item = ((PublicKey, &Name), PublicShare)> {
-    let groups = previous.into_iter().flat_map(Manifest::get_groups);
-    groups.flat_map(|(id, group)| {
-        group.descriptor.members.iter().map(move |member| {
-            let share = PublicShare {
-                threshold: group.descriptor.threshold.into(),
-                group_key: group.descriptor.group_key,
-                identifier: member.identifier,
-                verifying_share: member.verifying_share,
-                max_payload_bytes: PayloadLimit::MAX,
-            };
-            ((member.operator_key, id), share)
-        })
+    operator_key: &PublicKey,
+    id: &Name,
+) -> Option<PublicShare> {
+    let descriptor = &previous?.get_group(id)?.descriptor;
+    let (_, member) = descriptor.find_operator(operator_key)?;
+    Some(PublicShare {
+        threshold: descriptor.threshold.into(),
+        group_key: descriptor.group_key,
+        identifier: member.identifier,
+        verifying_share: member.verifying_share,
+        max_payload_bytes: PayloadLimit::MAX,
     })
 }
 
@@ -55,9 +54,10 @@ impl<'a> ShareTable<'a> {
         let file_shares = public_shares.iter().flat_map(|file| {
             (file.shares.iter()).map(|(id, share)| ((file.operator_key, id), *share))
         });
-        for ((operator_key, id), share) in file_shares.chain(list_previous_shares(previous)) {
+        for ((operator_key, id), share) in file_shares {
+            let expected = find_previous_share(previous, &operator_key, id).unwrap_or(share);
             ensure!(
-                is_same_share(shares.entry((operator_key, id)).or_insert(share), &share),
+                is_same_share(shares.entry((operator_key, id)).or_insert(expected), &share),
                 format_args!("group {id}"),
                 "the signer with the key {operator_key} has two different public shares, in the files or the previous edition"
             );
@@ -67,6 +67,7 @@ impl<'a> ShareTable<'a> {
             shares,
             signers: signers.collect(),
             plan,
+            previous,
         })
     }
 
@@ -115,8 +116,10 @@ impl<'a> ShareTable<'a> {
                 let cause = format_args!("member {name} is not listed in signers");
                 Error::new(format_args!("group {}", group.id), cause)
             })?;
-            match self.shares.get(&(signer.key, &group.id)) {
-                Some(share) => shares.push(*share),
+            let share = (self.shares.get(&(signer.key, &group.id)).copied())
+                .or_else(|| find_previous_share(self.previous, &signer.key, &group.id));
+            match share {
+                Some(share) => shares.push(share),
                 None => missing_members.push(name),
             }
         }

@@ -138,6 +138,7 @@ fn start_and_reload_may_add_and_retire_but_not_delete_or_redefine() {
         let update = ManifestUpdate {
             current: load(None).unwrap(),
             delivered: None,
+            is_incremental: false,
         };
         let current = is_reload.then_some(&update);
         fs::write(&path, serde_json::to_value(&old).unwrap().to_string()).unwrap();

@@ -1,4 +1,5 @@
 //! Key files, manifests and approvals.
 
+mod incremental;
 mod loading;
 mod terms;

@@ -70,7 +70,7 @@ impl KeyringLoader {
 
     pub fn load_update(&mut self, cause: ReloadCause, update: &ManifestUpdate) -> Result<Keyring> {
         let result = match (cause, &update.delivered) {
-            (_, Some(edition)) => self.load_edition(&update.current, edition.clone()),
+            (_, Some(_)) => self.load_edition(update),
             (ReloadCause::Request, None) => self.reload_all_files(update),
             (ReloadCause::ApprovalsChange, None) => {
                 self.reload_all_files(update).or_else(|error| {
@@ -114,6 +114,7 @@ impl KeyringLoader {
         let update = ManifestUpdate {
             current: update.current.clone(),
             delivered: self.find_memory_only_edition(),
+            is_incremental: false,
         };
         self.load_all_files(policy, Some(&update))
     }
@@ -157,21 +158,17 @@ impl KeyringLoader {
         Ok(keyring)
     }
 
-    /// Fails only if `edition` itself is invalid, or cannot follow `current`.
-    fn load_edition(&mut self, current: &Arc<Manifest>, edition: Arc<Manifest>) -> Result<Keyring> {
+    /// Fails only if the delivered edition itself is invalid, or cannot follow the current one.
+    fn load_edition(&mut self, update: &ManifestUpdate) -> Result<Keyring> {
         // Only a start reads the shares and the approvals from here.
         let files = SignerFiles {
             operator_key: get_public_key(&self.operator_key),
             shares: &[],
             approvals: &Approvals::default(),
         };
-        let update = ManifestUpdate {
-            current: current.clone(),
-            delivered: Some(edition),
-        };
         let (path, data_dir) = (self.config.manifest.clone(), self.config.data_dir.clone());
         let mut keyring = None;
-        let result = load_signer_manifest(&path, &data_dir, Some(&update), &files, |manifest| {
+        let result = load_signer_manifest(&path, &data_dir, Some(update), &files, |manifest| {
             keyring = Some(self.join_valid_files(manifest)?);
             anyhow::Ok(())
         });
@@ -194,7 +191,11 @@ impl KeyringLoader {
     fn retry_files(&mut self, current: &Arc<Manifest>) -> Result<Keyring> {
         let (shares, approvals) = (self.shares.clone(), self.approvals.clone());
         let keyring = match self.unsaved_edition.clone() {
-            Some(edition) => self.load_edition(current, edition)?,
+            Some(edition) => self.load_edition(&ManifestUpdate {
+                current: current.clone(),
+                delivered: Some(edition),
+                is_incremental: false,
+            })?,
             None => self.join_valid_files(current.clone())?,
         };
         ensure!(

@@ -35,7 +35,7 @@ fn load_publisher(harness: &mut Harness, has_rule: bool, policy: &str) {
         former_gateway: None,
     };
     document.groups[0].requesters.push(entry.name.clone());
-    document.requesters.push(entry);
+    document.requesters.push(entry.into());
     let (manifest, mut approvals) = (Manifest::new(document).unwrap(), Approvals::default());
     let rules = has_rule
         .then(|| (key, Issuer::new(ISSUER_URL).create_rule()))

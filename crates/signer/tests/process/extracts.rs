@@ -12,13 +12,16 @@ use crate::cluster::Cluster;
 fn create_documents(cluster: &Cluster, serial: u64) -> [ManifestDocument; 2] {
     let mut document = cluster.peers.deployment.document.clone();
     document.serial = serial;
-    document.signers.push(SignerEntry {
-        name: "other".parse().unwrap(),
-        organization: "other.example".to_owned(),
-        key: document.groups[0].group_key,
-        enrollment: None,
-        retired: false,
-    });
+    document.signers.push(
+        SignerEntry {
+            name: "other".parse().unwrap(),
+            organization: "other.example".to_owned(),
+            key: document.groups[0].group_key,
+            enrollment: None,
+            retired: false,
+        }
+        .into(),
+    );
     let extract = Extractor::new(&Manifest::new(document.clone()).unwrap()).extract_for_signer(0);
     [document, extract]
 }

@@ -1,12 +1,15 @@
 //! `frostproof manifest approve`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, ensure};
 use frostproof_protocol::{Name, get_public_key};
 use frostproof_provision::{
     approvals::{Approvals, Decisions, Terms},
-    has_unsaved_edition, load_signing_key, read_manifest, read_node_manifest, validate_manifest,
+    has_unsaved_edition, load_manifest, load_signing_key, read_node_manifest,
 };
 use frostproof_signer::Config;
 
@@ -31,7 +34,7 @@ impl Arguments {
     pub fn run(self) -> Result<()> {
         let config = Config::load(&self.config)?;
         let manifest = match &self.manifest {
-            Some(path) => read_manifest(path)?,
+            Some(path) => Arc::new(load_manifest(path)?),
             None => {
                 ensure!(
                     !has_unsaved_edition(&config.key_file)?,
@@ -39,10 +42,9 @@ impl Arguments {
                     config.data_dir.display(),
                     config.manifest.display()
                 );
-                read_node_manifest(&config.manifest, &config.data_dir)?.0
+                read_node_manifest(&config.manifest, &config.data_dir)?
             }
         };
-        validate_manifest(&manifest)?;
         let operator_key = get_public_key(&load_signing_key(&config.key_file)?);
         (manifest.get_signer(&operator_key))
             .with_context(|| format!("the manifest lists no signer with the key {operator_key}"))?;

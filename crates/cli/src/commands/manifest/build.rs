@@ -2,20 +2,23 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use frostproof_node::load_config;
 use frostproof_protocol::Manifest;
 use frostproof_provision::{
-    EnrollmentFile, PublicShares, check_enrollments, check_new_enrollments,
+    EditionCopy, EnrollmentFile, PublicShares, check_enrollments, check_new_enrollments,
     edition::{
         Plan, build_manifest, check_successors, read_submissions, remove_unready_groups,
         save_signer_extracts,
     },
-    read_manifest, save_manifest,
+    save_manifest,
 };
 use serde::de::DeserializeOwned;
 
-use super::{MANIFEST_FILE_NAME, describe_manifest};
+use super::{
+    MANIFEST_FILE_NAME, check_output_directory, describe_changes, describe_manifest,
+    find_incremental_edition, read_edition,
+};
 use crate::{client_commands::connection::Connection, commands::online::call_gateways};
 
 #[derive(clap::Args)]
@@ -29,13 +32,19 @@ pub struct Arguments {
     /// Holds the files that the signers wrote with `manifest enroll`
     #[arg(long, value_name = "DIR")]
     enrollments: Option<PathBuf>,
-    /// The edition in use; it supplies the shares and enrollments that have not changed
-    #[arg(long, value_name = "FILE")]
+    /// The file or directory of the edition in use; it supplies the shares and enrollments that have not changed
+    #[arg(long, value_name = "PATH")]
     previous: Option<PathBuf>,
+    /// Keep the groups that the plan omits, and write only the changes from --previous
+    #[arg(long, requires = "previous", conflicts_with = "draft")]
+    incremental: bool,
+    /// Add the uploaded enrollments to an incremental edition too, which takes time with many groups
+    #[arg(long, requires_all = ["incremental", "online"])]
+    collect_enrollments: bool,
     /// Write only the extracts, for the signers to enroll in
     #[arg(long)]
     draft: bool,
-    /// Receives manifest.json and signers/NAME.json
+    /// Receives manifest.json and signers/NAME.json, or with --incremental a snapshot and its changes
     #[arg(long, value_name = "DIR")]
     output_directory: PathBuf,
     /// Also take the signers' uploads from the gateways, and leave out new groups that lack a valid share
@@ -51,17 +60,16 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self) -> Result<()> {
         let manifest_path = self.output_directory.join(MANIFEST_FILE_NAME);
-        ensure!(
-            !manifest_path.exists(),
-            "{} exists; each edition needs its own --output-directory",
-            manifest_path.display()
-        );
-        let previous = self.previous.as_deref().map(read_manifest).transpose()?;
+        check_output_directory(&self.output_directory)?;
+        let previous = self.previous.as_deref().map(read_edition).transpose()?;
         let manifest = self.build_edition(previous.as_ref())?;
         // Online, members enroll after the publication, so only the gateways may hold the enrollments
         // in an earlier group. They may be down until this edition is installed.
         if !self.draft && !self.online {
             check_new_enrollments(&manifest, previous.as_ref())?;
+        }
+        if let Some(previous) = previous.filter(|_| self.incremental) {
+            return self.save_changes(previous, manifest);
         }
 
         let extracts_directory = self.output_directory.join("signers");
@@ -80,15 +88,37 @@ impl Arguments {
         Ok(())
     }
 
+    fn save_changes(&self, previous: Manifest, manifest: Manifest) -> Result<()> {
+        let source = self.previous.as_deref().expect("--incremental requires it");
+        let stored = find_incremental_edition(source)?.map(|copy| (copy, source));
+        EditionCopy::write(
+            &self.output_directory,
+            stored,
+            Some(&previous),
+            &manifest,
+            true,
+        )?;
+        println!("{}", describe_manifest(&manifest));
+        println!("{}", describe_changes(&previous, &manifest));
+        println!("Wrote {}.", self.output_directory.display());
+        // The process ends, and freeing them would take as long as the build.
+        std::mem::forget((previous, manifest));
+        Ok(())
+    }
+
     fn build_edition(&self, previous: Option<&Manifest>) -> Result<Manifest> {
         let mut plan: Plan = load_config(&self.plan)?;
+        plan.keeps_omitted_groups = self.incremental;
         let mut public_shares: Vec<PublicShares> =
             read_optional_directory(self.public_shares.as_deref())?;
         let files: Vec<EnrollmentFile> = read_optional_directory(self.enrollments.as_deref())?;
         let mut enrollments = Vec::from_iter(files.into_iter().map(|file| file.enrollment));
         if self.online {
             for uploads in call_gateways(&self.connection, None, async |client| {
-                client.list_uploads::<PublicShares>().await
+                match self.incremental && !self.collect_enrollments {
+                    true => client.list_public_shares::<PublicShares>().await,
+                    false => client.list_uploads().await,
+                }
             })? {
                 public_shares.extend(uploads.public_shares);
                 enrollments.extend(uploads.enrollment);

@@ -3,21 +3,28 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use frostproof_protocol::get_public_key;
+use frostproof_node::load_config;
+use frostproof_protocol::{Manifest, get_public_key};
 use frostproof_provision::{
-    approvals::Approvals, check_enrollments, check_extract_update, check_manifest_update,
-    check_own_shares, load_key_shares, load_manifest, load_signing_key, read_manifest,
+    approvals::Approvals,
+    check_enrollments, check_extract_update, check_manifest_update, check_own_shares,
+    edition::{Plan, report_providers},
+    load_key_shares, load_signing_key, summarize_names, validate_manifest,
 };
 
-use super::{consent::print_review, describe_manifest};
+use super::{consent::print_review, describe_manifest, read_edition};
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// A file, or the directory of an edition
     #[arg(value_name = "MANIFEST")]
     manifest: PathBuf,
     /// Also check that a node that runs with this edition would accept the update
     #[arg(long, value_name = "FILE")]
     previous: Option<PathBuf>,
+    /// Name the groups that the loss of each `provider` of this plan's signers would stop
+    #[arg(long, value_name = "FILE")]
+    plan: Option<PathBuf>,
     /// Check this signer's secret shares and approvals instead of everyone's enrollments
     #[arg(long, value_name = "FILE", requires = "shares_file")]
     key_file: Option<PathBuf>,
@@ -30,8 +37,12 @@ pub struct Arguments {
 }
 
 pub fn check_edition(arguments: &Arguments) -> Result<()> {
-    let manifest = load_manifest(&arguments.manifest)?;
+    let manifest = read_edition(&arguments.manifest)?;
     let get_path = || arguments.manifest.display().to_string();
+    validate_manifest(&manifest).with_context(get_path)?;
+    if let Some(path) = &arguments.plan {
+        print_providers(&load_config(path)?, &manifest)?;
+    }
     let key = arguments
         .key_file
         .as_ref()
@@ -41,7 +52,7 @@ pub fn check_edition(arguments: &Arguments) -> Result<()> {
     if let Some(previous) = arguments
         .previous
         .as_deref()
-        .map(read_manifest)
+        .map(read_edition)
         .transpose()?
     {
         match &key {
@@ -74,5 +85,20 @@ pub fn check_edition(arguments: &Arguments) -> Result<()> {
     };
     println!("{}", describe_manifest(&manifest));
     println!("The manifest is valid, and {conclusion}.");
+    Ok(())
+}
+
+fn print_providers(plan: &Plan, manifest: &Manifest) -> Result<()> {
+    let report = report_providers(plan, manifest)?;
+    for (provider, ids) in &report.stopped_groups {
+        match ids.len() {
+            0 => println!("The loss of provider {provider} stops no group."),
+            count => println!("The loss of provider {provider} stops {count} group(s):"),
+        }
+        ids.iter().for_each(|id| println!("  {id}"));
+    }
+    if let Some(names) = summarize_names(report.unlabelled_signers) {
+        println!("These signers have no provider in the plan, and count as unaffected: {names}.");
+    }
     Ok(())
 }

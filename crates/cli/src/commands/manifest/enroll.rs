@@ -5,19 +5,20 @@ use std::{collections::HashSet, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 use frostproof_protocol::{
     Enrollment, Group, Hash, Manifest, Name, PublicKey, SigningKey, get_public_key,
-    json::parse_json,
 };
 use frostproof_provision::{
     EnrollmentFile,
     approvals::{Approvals, Decisions, Review, Terms},
-    check_extract_update, create_enrollment,
-    files::{Access, create_file, lock_directories},
+    create_enrollment,
+    files::{Access, create_file},
     load_key_shares, load_manifest, load_signing_key,
-    publication::{RegistryKeys, SignedManifest},
-    read_manifest, save_manifest, validate_manifest,
+    publication::RegistryKeys,
 };
 
-use super::consent::{Consent, describe_skipped_group, load_checked_decisions};
+use super::{
+    consent::{Consent, describe_skipped_group, load_checked_decisions},
+    published_extract::{ExtractFiles, PublishedExtract},
+};
 use crate::{
     client_commands::connection::Connection,
     commands::{
@@ -67,21 +68,22 @@ impl Arguments {
         if let Some(registry_key) = &self.registry_key {
             self.pin_registry_key(registry_key)?;
         }
-        let manifest = match self.online {
-            true => self.fetch_extract(&key)?,
-            false => load_manifest(&self.manifest)?,
-        };
-        let joined_groups = find_groups(&manifest, "--join-group", &self.joined_groups)?;
-        let operator_key = get_public_key(&key);
         let approvals = Approvals::load(&self.get_approvals_path())?;
-        let mut accepted_hashes = self.list_enrolled_hashes(&manifest, &operator_key)?;
+        let published = (self.online.then(|| self.fetch_extract(&key, &approvals))).transpose()?;
+        let manifest = match &published {
+            Some(extract) => &extract.manifest,
+            None => &load_manifest(&self.manifest)?,
+        };
+        let joined_groups = find_groups(manifest, "--join-group", &self.joined_groups)?;
+        let operator_key = get_public_key(&key);
+        let mut accepted_hashes = self.list_enrolled_hashes(manifest, &operator_key)?;
         // The registry may hold an enrollment in any accepted group, and an extract does not show that.
         accepted_hashes.extend(self.list_accepted_hashes(&approvals, &operator_key)?);
-        self.record_skipped_groups(&self.find_skipped_groups(&manifest, &accepted_hashes)?)?;
-        let reviews = approvals.review_terms(&manifest, &operator_key);
-        let skipped_groups = self.apply_decisions(&manifest, &reviews, &joined_groups)?;
+        self.record_skipped_groups(&self.find_skipped_groups(manifest, &accepted_hashes)?)?;
+        let reviews = approvals.review_terms(manifest, &operator_key);
+        let skipped_groups = self.apply_decisions(manifest, &reviews, &joined_groups)?;
         let file = create_enrollment(
-            &manifest,
+            manifest,
             &self.organization,
             &key,
             &shares,
@@ -97,8 +99,8 @@ impl Arguments {
         }
 
         let group_count = file.enrollment.body.descriptor_hashes.len();
-        if self.online {
-            self.install_extract(&manifest, &key)?;
+        if let Some(extract) = &published {
+            self.get_extract_files().save_extract(extract, &key)?;
             call_gateways(&self.connection, Some(&key), async |client| {
                 client.upload_enrollment(&file.enrollment).await
             })?;
@@ -129,45 +131,27 @@ impl Arguments {
         Ok(())
     }
 
-    fn fetch_extract(&self, key: &SigningKey) -> Result<Manifest> {
+    fn get_extract_files(&self) -> ExtractFiles<'_> {
+        ExtractFiles {
+            manifest_path: &self.manifest,
+            copy_directory: self
+                .get_uploaded_path()
+                .with_extension("")
+                .with_extension("extract"),
+        }
+    }
+
+    fn fetch_extract(&self, key: &SigningKey, approvals: &Approvals) -> Result<PublishedExtract> {
         let registry_keys = RegistryKeys::load(&RegistryKeys::get_path(&self.secrets.key_file))
             .context("pass --registry-key once")?;
-        let json = call_gateways(&self.connection, Some(key), async |client| {
-            client.get_signer_manifest().await
-        })?;
-        let extract: SignedManifest = parse_json(&json).context("the gateway's extract")?;
-        let (manifest, _) = extract.verify(&registry_keys, Some(get_public_key(key)))?;
-        validate_manifest(&manifest)?;
-        self.check_installed_file(&manifest, key)?;
-        Ok(manifest)
-    }
-
-    fn install_extract(&self, manifest: &Manifest, key: &SigningKey) -> Result<()> {
-        let serial = Some(manifest.get_document().serial);
-        // A current file may be on a read-only mount, where no lock file can be created.
-        if self.check_installed_file(manifest, key)? == serial {
-            return Ok(());
-        }
-        let _lock = lock_directories(&[&self.manifest])?;
-        if self.check_installed_file(manifest, key)? != serial {
-            save_manifest(&self.manifest, manifest.get_document())?;
-        }
-        Ok(())
-    }
-
-    /// Returns the serial of the file, if it exists.
-    fn check_installed_file(&self, manifest: &Manifest, key: &SigningKey) -> Result<Option<u64>> {
-        if !self.manifest.exists() {
-            return Ok(None);
-        }
-        let installed = read_manifest(&self.manifest)?;
-        check_extract_update(&installed, manifest, &get_public_key(key)).with_context(|| {
-            format!(
-                "the published extract cannot replace {}",
-                self.manifest.display()
-            )
-        })?;
-        Ok(Some(installed.get_document().serial))
+        // Each command that approves a group validates it first.
+        let validated_hashes = approvals.list_descriptor_hashes().collect();
+        (self.get_extract_files()).fetch_extract(
+            &self.connection,
+            key,
+            &registry_keys,
+            &validated_hashes,
+        )
     }
 
     fn get_approvals_path(&self) -> PathBuf {

@@ -5,12 +5,15 @@ mod build;
 mod check;
 mod consent;
 mod enroll;
+mod export;
 mod publish;
+mod published_extract;
 
-use std::process::ExitCode;
+use std::{path::Path, process::ExitCode};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use frostproof_protocol::Manifest;
+use frostproof_provision::{CHANGES_FILE_NAME, EditionCopy, read_manifest, summarize_names};
 
 /// In an edition's directory.
 const MANIFEST_FILE_NAME: &str = "manifest.json";
@@ -23,6 +26,8 @@ pub enum Command {
     Sign(publish::SignArguments),
     /// Send a signed edition to the gateways, which deliver it to every node
     Publish(publish::PublishArguments),
+    /// Write an incremental edition as manifest.json and extracts, for checkers and installation by hand
+    Export(export::Arguments),
     /// Show which serial each node has loaded
     Status(publish::StatusArguments),
     /// Check a signer's shares against its extract, approve the terms, and sign its enrollment
@@ -39,6 +44,7 @@ impl Command {
             Self::Build(arguments) => arguments.run(),
             Self::Sign(arguments) => arguments.run(),
             Self::Publish(arguments) => arguments.run(),
+            Self::Export(arguments) => arguments.run(),
             Self::Status(arguments) => arguments.run(),
             Self::Enroll(arguments) => arguments.run(),
             Self::Approve(arguments) => arguments.run(),
@@ -46,6 +52,54 @@ impl Command {
         }
         .map(|()| ExitCode::SUCCESS)
     }
+}
+
+/// Returns the copy in the directory `path`, unless that has [`MANIFEST_FILE_NAME`] or is a file.
+fn find_incremental_edition(path: &Path) -> Result<Option<EditionCopy>> {
+    Ok(
+        match path.is_dir() && !path.join(MANIFEST_FILE_NAME).exists() {
+            true => EditionCopy::read(path)?,
+            false => None,
+        },
+    )
+}
+
+/// Reads a manifest file, or the directory of an edition of either kind. Validates no entry.
+fn read_edition(path: &Path) -> Result<Manifest> {
+    Ok(match find_incremental_edition(path)? {
+        Some(copy) => copy.load_manifest(path)?,
+        None if path.is_dir() => read_manifest(&path.join(MANIFEST_FILE_NAME))?,
+        None => read_manifest(path)?,
+    })
+}
+
+fn check_output_directory(directory: &Path) -> Result<()> {
+    for path in [MANIFEST_FILE_NAME, CHANGES_FILE_NAME].map(|name| directory.join(name)) {
+        ensure!(
+            !path.exists(),
+            "{} exists; each edition needs its own --output-directory",
+            path.display()
+        );
+    }
+    Ok(())
+}
+
+fn describe_changes(previous: &Manifest, manifest: &Manifest) -> String {
+    let (mut added_ids, mut changed_ids) = (Vec::new(), Vec::new());
+    for group in manifest.iter_changed_groups(Some(previous)) {
+        match previous.get_group(group.get_id()) {
+            None => added_ids.push(group.get_id()),
+            Some(earlier) if earlier.entry != group.entry => changed_ids.push(group.get_id()),
+            Some(_) => {}
+        }
+    }
+    let unchanged_count = manifest.get_groups().len() - added_ids.len() - changed_ids.len();
+    let [added, changed] = [added_ids, changed_ids]
+        .map(|ids| summarize_names(ids).unwrap_or_else(|| "none".to_owned()));
+    format!(
+        "Groups since serial {}: added {added}; changed {changed}; {unchanged_count} unchanged.",
+        previous.get_document().serial
+    )
 }
 
 fn describe_manifest(manifest: &Manifest) -> String {

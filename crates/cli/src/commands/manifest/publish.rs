@@ -5,17 +5,17 @@ use std::{collections::BTreeMap, path::PathBuf};
 use anyhow::{Context, Result, bail};
 use frostproof_client::ManifestStatus;
 use frostproof_formats::compute_key_id;
-use frostproof_protocol::Signed;
+use frostproof_protocol::{Canonical, Hash, Signature, Signed};
 use frostproof_provision::{
-    load_manifest, load_signing_key,
+    IncrementalPublication, load_signing_key,
     publication::{
-        EDITION_HEADER_FILE_NAME, SIGNATURES_FILE_NAME, Signatures, SignedManifest,
+        DigestScheme, EDITION_HEADER_FILE_NAME, SIGNATURES_FILE_NAME, Signatures, SignedManifest,
         load_edition_header, save_edition_header,
     },
-    read_manifest, summarize_names,
+    summarize_names, validate_changes,
 };
 
-use super::{MANIFEST_FILE_NAME, describe_manifest};
+use super::{describe_changes, describe_manifest, find_incremental_edition, read_edition};
 use crate::{
     client_commands::{
         connection::Connection,
@@ -33,13 +33,34 @@ pub struct SignArguments {
     /// The registry's key, which every node pins
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
+    /// Sign an incremental edition for nodes of release 0.3.0 too, which takes time with many groups
+    #[arg(long)]
+    whole_extracts: bool,
 }
 
 impl SignArguments {
     pub fn run(self) -> Result<()> {
         let key = load_signing_key(&self.key_file)?;
-        let manifest = load_manifest(self.directory.join(MANIFEST_FILE_NAME))?;
+        let (previous, manifest, mut schemes) = match find_incremental_edition(&self.directory)? {
+            Some(copy) => {
+                let (previous, manifest) = copy.load_last_two_manifests(&self.directory)?;
+                (previous, manifest, vec![DigestScheme::Records])
+            }
+            None => (None, read_edition(&self.directory)?, Vec::new()),
+        };
+        validate_changes(previous.as_ref(), &manifest, |_| false)
+            .with_context(|| self.directory.display().to_string())?;
+        // A file that stayed would keep an earlier key's signatures in the publication.
+        if schemes.is_empty()
+            || self.whole_extracts
+            || self.directory.join(SIGNATURES_FILE_NAME).exists()
+        {
+            schemes.push(DigestScheme::Json);
+        }
         println!("{}", describe_manifest(&manifest));
+        if let Some(previous) = &previous {
+            println!("{}", describe_changes(previous, &manifest));
+        }
         for gateway in &manifest.get_document().gateways {
             println!(
                 "Gateway {} has the key {}.",
@@ -47,12 +68,18 @@ impl SignArguments {
                 compute_key_id(&gateway.key)
             );
         }
-        Signatures::sign(&manifest, &key).save(&self.directory)?;
+        for scheme in &schemes {
+            Signatures::sign_with_scheme(*scheme, &manifest, &key)
+                .save(*scheme, &self.directory)?;
+        }
         let header = Signed::sign(manifest.build_edition_header(), &key);
         save_edition_header(&self.directory, &header)?;
-        for name in [SIGNATURES_FILE_NAME, EDITION_HEADER_FILE_NAME] {
+        let names = schemes.into_iter().map(DigestScheme::get_file_name);
+        for name in names.chain([EDITION_HEADER_FILE_NAME]) {
             println!("Wrote {}.", self.directory.join(name).display());
         }
+        // The process ends, and freeing them would take as long as signing.
+        std::mem::forget((previous, manifest));
         Ok(())
     }
 }
@@ -68,32 +95,60 @@ pub struct PublishArguments {
 
 impl PublishArguments {
     pub fn run(self) -> Result<()> {
-        let manifest = read_manifest(&self.directory.join(MANIFEST_FILE_NAME))?;
-        let signatures = Signatures::load(&self.directory)?.with_context(|| {
-            format!(
-                "{} has no {SIGNATURES_FILE_NAME}; run `manifest sign` first",
-                self.directory.display()
-            )
-        })?;
-        // Release 0.3.0 signs no header, and leaves that of an earlier edition in the directory.
-        let header_signature = (load_edition_header(&self.directory)?)
-            .filter(|header| header.body.digest == manifest.get_digest())
-            .map(|header| header.signature);
-        let edition = SignedManifest {
-            manifest: manifest.get_document(),
-            signatures,
+        let timeout = self.connection.get_setup_timeout();
+        let (serial, status) = match find_incremental_edition(&self.directory)? {
+            Some(copy) => {
+                let header_signature = self.load_header_signature(copy.digest)?;
+                let groups = copy.list_changed_groups()?;
+                let publication = IncrementalPublication {
+                    record_signatures: self.load_signatures(DigestScheme::Records)?,
+                    json_signatures: Signatures::load(DigestScheme::Json, &self.directory)?,
+                    changes: copy.changes,
+                };
+                let status = call_gateways(&self.connection, None, async |client| {
+                    export_keys_before_retirement(client, &groups, &self.directory, timeout).await;
+                    let body = publication.to_canonical_bytes();
+                    client
+                        .publish_incremental_edition(body, header_signature)
+                        .await
+                })?;
+                (copy.serial, status)
+            }
+            None => {
+                let manifest = read_edition(&self.directory)?;
+                let header_signature = self.load_header_signature(manifest.get_digest())?;
+                let edition = SignedManifest {
+                    manifest: manifest.get_document(),
+                    signatures: self.load_signatures(DigestScheme::Json)?,
+                };
+                let status = call_gateways(&self.connection, None, async |client| {
+                    let groups = &edition.manifest.groups;
+                    export_keys_before_retirement(client, groups, &self.directory, timeout).await;
+                    client.publish_edition(&edition, header_signature).await
+                })?;
+                (edition.manifest.serial, status)
+            }
         };
-        let status = call_gateways(&self.connection, None, async |client| {
-            let timeout = self.connection.get_setup_timeout();
-            export_keys_before_retirement(client, &manifest, &self.directory, timeout).await;
-            client.publish_edition(&edition, header_signature).await
-        })?;
         check_conflicts(&status)?;
-        println!(
-            "Published serial {}. `manifest status` shows which nodes have loaded it.",
-            edition.manifest.serial
-        );
+        println!("Published serial {serial}. `manifest status` shows which nodes have loaded it.");
         Ok(())
+    }
+
+    fn load_signatures(&self, scheme: DigestScheme) -> Result<Signatures> {
+        Signatures::load(scheme, &self.directory)?.with_context(|| {
+            format!(
+                "{} has no {}; run `manifest sign` first",
+                self.directory.display(),
+                scheme.get_file_name()
+            )
+        })
+    }
+
+    /// Release 0.3.0 signs no header, and leaves that of an earlier edition in the directory.
+    fn load_header_signature(&self, digest: Hash) -> Result<Option<Signature>> {
+        Ok((load_edition_header(&self.directory)?)
+            .filter(|header| header.body.digest == digest)
+            .map(|header| header.signature))
     }
 }
 

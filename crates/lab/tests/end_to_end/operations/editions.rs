@@ -129,7 +129,7 @@ async fn unsigned_edition_in_the_log_runs_nowhere_and_is_replaced_by_hand() -> a
         (document.serial, document.groups[0].retired) = (u64::MAX, true)
     })?;
     let commands = Edition::from(Arc::new(Manifest::new(forged.manifest)?))
-        .create_commands(store.get_reader().read_edition()?.as_ref());
+        .create_commands(&store.get_reader(), None)?;
     let node_key = load_signing_key(&config.key_file)?;
     let operator = OperatorClient::connect(&node_key, config.replication_listen).await?;
     for command in commands.unwrap().into_sequence() {

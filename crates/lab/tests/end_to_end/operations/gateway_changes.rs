@@ -36,12 +36,15 @@ fn add_gateway(document: &mut ManifestDocument, entry: GatewayEntry) {
     for group in &mut document.groups {
         group.requesters.push(entry.name.clone());
     }
-    document.requesters.push(RequesterEntry {
-        name: entry.name.clone(),
-        key: entry.key,
-        retired: false,
-        former_gateway: None,
-    });
+    document.requesters.push(
+        RequesterEntry {
+            name: entry.name.clone(),
+            key: entry.key,
+            retired: false,
+            former_gateway: None,
+        }
+        .into(),
+    );
     document.gateways.push(entry);
 }
 

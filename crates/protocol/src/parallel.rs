@@ -10,6 +10,9 @@ pub fn map_in_parallel<T: Sync, U: Send>(
     function: impl Fn(&T) -> U + Sync,
 ) -> Vec<U> {
     let map_chunk = |chunk: &[T]| chunk.iter().map(&function).collect::<Vec<_>>();
+    if items.len() <= min_chunk_length {
+        return map_chunk(items);
+    }
     let core_count = thread::available_parallelism().map_or(1, NonZero::get);
     let chunk_length = items.len().div_ceil(core_count).max(min_chunk_length);
     if items.len() <= chunk_length {
