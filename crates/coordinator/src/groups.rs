@@ -41,6 +41,8 @@ impl GroupState {
 pub struct Groups {
     groups: Vec<GroupState>,
     indices: HashMap<Hash, usize>,
+    /// The last one that was indexed.
+    manifest: Option<Arc<Manifest>>,
     /// Exclusions in groups that only a later manifest lists.
     unresolved_exclusions: BTreeSet<(Hash, MemberIndex)>,
 }
@@ -55,8 +57,11 @@ impl Index<usize> for Groups {
 
 impl Groups {
     /// Adds the manifest's new groups, whose members `signers` must list. Existing indices stay valid.
-    pub fn index_manifest(&mut self, manifest: &Manifest, signers: &mut Signers) {
-        for group in manifest.get_groups().values() {
+    pub fn index_manifest(&mut self, manifest: &Arc<Manifest>, signers: &mut Signers) {
+        let previous = self.manifest.replace(manifest.clone());
+        let mut groups = Vec::from_iter(manifest.iter_changed_groups(previous.as_deref()));
+        groups.sort_by_key(|group| group.get_id());
+        for group in groups {
             self.indices
                 .entry(group.descriptor_hash)
                 .or_insert_with(|| {

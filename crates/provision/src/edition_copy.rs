@@ -13,7 +13,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use frostproof_protocol::{
-    Canonical, EditionChange, GroupEntry, Record, Hash, Manifest, ManifestDocument, ManifestError,
+    Canonical, EditionChange, GroupEntry, Hash, Manifest, ManifestDocument, ManifestError, Record,
 };
 
 use crate::{
@@ -107,7 +107,12 @@ impl EditionCopy {
         let mut groups = BTreeMap::new();
         for change in &self.changes {
             let change = EditionChange::decode(&change.bytes).with_subject(CHANGES_FILE_NAME)?;
-            groups.extend(change.into_groups().into_iter().map(|entry| (entry.id.clone(), entry)));
+            groups.extend(
+                change
+                    .into_groups()
+                    .into_iter()
+                    .map(|entry| (entry.id.clone(), entry)),
+            );
         }
         Ok(groups.into_values().collect())
     }

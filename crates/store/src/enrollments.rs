@@ -1,18 +1,58 @@
 //! Which members have enrolled in a group. No checker proves a bundle that names any other (P3).
 
-use std::{collections::HashMap, io};
+use std::{
+    io,
+    sync::{Arc, Mutex, OnceLock},
+};
 
-use frostproof_protocol::{Enrollment, Group, Hash, Manifest, Name, PublicKey, Signed};
+use foldhash::HashMap;
+use frostproof_protocol::{
+    Enrollment, Group, Hash, Manifest, Name, PublicKey, Record, Signed, SignerEntry,
+    map_in_parallel,
+};
 
-use crate::StoreReader;
+use crate::{Command, StoreReader, group_census::GroupCensus};
 
-/// Keeps the store's reads off the signing path.
+const MIN_GROUPS_PER_THREAD: usize = 16384;
+
+/// The descriptor hashes of an enrollment, sorted.
+type AcceptedHashes = Arc<[Hash]>;
+
+/// Keeps the store's reads, and searches in long enrollments, off the signing path.
 #[derive(Default)]
 pub(crate) struct EnrollmentCache {
     /// Increases after each write of an enrollment.
-    pub(crate) revision: u64,
+    revision: u64,
     /// By descriptor hash.
     entries: HashMap<Hash, CacheEntry>,
+    /// By operator key, the entry whose enrollment was indexed last.
+    listed: HashMap<PublicKey, (Record<SignerEntry>, AcceptedHashes)>,
+    /// By operator key, the revision of the signer's last upload, and its index once that is built.
+    uploaded: HashMap<PublicKey, (u64, Option<AcceptedHashes>)>,
+    pub(crate) census: Arc<Mutex<GroupCensus>>,
+}
+
+pub(crate) fn list_enrolling_keys(commands: &[Command]) -> Vec<PublicKey> {
+    let find_key = |command: &Command| match command {
+        Command::SaveEnrollment(enrollment) => Some(enrollment.body.operator_key),
+        _ => None,
+    };
+    commands.iter().filter_map(find_key).collect()
+}
+
+fn sort_hashes(mut hashes: Vec<Hash>) -> AcceptedHashes {
+    hashes.sort_unstable_by_key(get_sort_key);
+    hashes.into()
+}
+
+/// An integer compares several times faster than the bytes, which break its ties.
+fn get_sort_key(hash: &Hash) -> (u64, Hash) {
+    let prefix = hash.0.first_chunk().expect("a hash has 32 bytes");
+    (u64::from_le_bytes(*prefix), *hash)
+}
+
+fn contains_hash(hashes: &AcceptedHashes, hash: &Hash) -> bool {
+    (hashes.binary_search_by_key(&get_sort_key(hash), get_sort_key)).is_ok()
 }
 
 struct CacheEntry {
@@ -22,6 +62,14 @@ struct CacheEntry {
 }
 
 impl EnrollmentCache {
+    /// Call it after the uploads of `operator_keys` are readable.
+    pub(crate) fn record_uploads(&mut self, operator_keys: Vec<PublicKey>) {
+        for key in operator_keys {
+            self.revision += 1;
+            self.uploaded.insert(key, (self.revision, None));
+        }
+    }
+
     /// An upload never retracts an enrollment, so it cannot outdate a complete group's entry.
     fn find_mask(&self, descriptor_hash: &Hash, manifest_serial: u64) -> Option<u64> {
         let entry = self.entries.get(descriptor_hash)?;
@@ -73,17 +121,107 @@ impl StoreReader {
         group: &Group,
     ) -> io::Result<GroupEnrollment> {
         let unenrolled_mask = self.get_unenrolled_mask(manifest, group)?;
+        Ok(GroupEnrollment {
+            unenrolled_mask,
+            missing_count: self.count_missing_enrollments(group, unenrolled_mask),
+        })
+    }
+
+    pub(crate) fn count_missing_enrollments(&self, group: &Group, unenrolled_mask: u64) -> usize {
         let member_count = group.descriptor.members.len();
         // A leader of release 0.3.0 opens no case until all members have enrolled.
         let required_count = match self.get_command_version() {
             ..4 => member_count,
             4.. => group.descriptor.get_required_enrollment_count(),
         };
-        let enrolled_count = member_count - unenrolled_mask.count_ones() as usize;
-        Ok(GroupEnrollment {
-            unenrolled_mask,
-            missing_count: required_count.saturating_sub(enrolled_count),
+        required_count.saturating_sub(member_count - unenrolled_mask.count_ones() as usize)
+    }
+
+    pub(crate) fn get_enrollment_revision(&self) -> u64 {
+        self.lock().enrollments.revision
+    }
+
+    /// Returns whether the signer's listed or uploaded enrollment accepts the descriptor.
+    pub fn is_enrolled(
+        &self,
+        signer: &Record<SignerEntry>,
+        descriptor_hash: &Hash,
+    ) -> io::Result<bool> {
+        Ok(
+            contains_hash(&self.get_listed_hashes(signer), descriptor_hash)
+                || contains_hash(&self.get_uploaded_hashes(&signer.key)?, descriptor_hash),
+        )
+    }
+
+    /// Like [`Self::compute_unenrolled_mask`] for each of `groups`, which `manifest` lists. It takes the
+    /// store's lock once for each signer, and not for each member. `None` is an unreadable upload.
+    pub(crate) fn compute_unenrolled_masks(
+        &self,
+        manifest: &Manifest,
+        groups: &[&Group],
+    ) -> Vec<Option<u64>> {
+        let signers = &manifest.get_document().signers;
+        let indexes = vec![(OnceLock::new(), OnceLock::new()); signers.len()];
+        map_in_parallel(groups, MIN_GROUPS_PER_THREAD, |group| {
+            let mut unenrolled_mask = 0;
+            for (index, signer_index) in group.signer_indexes.iter().enumerate() {
+                let (signer, (listed, uploaded)) = (
+                    &signers[*signer_index as usize],
+                    &indexes[*signer_index as usize],
+                );
+                let get_uploaded =
+                    || uploaded.get_or_init(|| self.get_uploaded_hashes(&signer.key).ok());
+                let is_enrolled =
+                    contains_hash(
+                        listed.get_or_init(|| self.get_listed_hashes(signer)),
+                        &group.descriptor_hash,
+                    ) || contains_hash(get_uploaded().as_ref()?, &group.descriptor_hash);
+                unenrolled_mask |= u64::from(!is_enrolled) << index;
+            }
+            Some(unenrolled_mask)
         })
+    }
+
+    fn get_listed_hashes(&self, signer: &Record<SignerEntry>) -> AcceptedHashes {
+        if let Some((entry, hashes)) = self.lock().enrollments.listed.get(&signer.key)
+            && entry.is_shared_with(signer)
+        {
+            return hashes.clone();
+        }
+        let listed = signer.enrollment.as_ref();
+        let hashes =
+            sort_hashes(listed.map_or(Vec::new(), |listed| listed.body.descriptor_hashes.clone()));
+        (self.lock().enrollments.listed).insert(signer.key, (signer.clone(), hashes.clone()));
+        hashes
+    }
+
+    fn get_uploaded_hashes(&self, operator_key: &PublicKey) -> io::Result<AcceptedHashes> {
+        let cached = self.lock().enrollments.uploaded.get(operator_key).cloned();
+        let (revision, hashes) = cached.unwrap_or_default();
+        if let Some(hashes) = hashes {
+            return Ok(hashes);
+        }
+        let uploaded = self.get_uploaded_enrollment(operator_key)?;
+        let hashes =
+            sort_hashes(uploaded.map_or(Vec::new(), |uploaded| uploaded.body.descriptor_hashes));
+        let mut working_set = self.lock();
+        let cached = (working_set.enrollments.uploaded.entry(*operator_key)).or_default();
+        if cached.0 == revision {
+            cached.1 = Some(hashes.clone());
+        }
+        Ok(hashes)
+    }
+
+    fn compute_unenrolled_mask(&self, manifest: &Manifest, group: &Group) -> io::Result<u64> {
+        let mut unenrolled_mask = 0;
+        for (index, member) in group.descriptor.iter_members() {
+            let is_enrolled = match manifest.get_signer(&member.operator_key) {
+                Some(signer) => self.is_enrolled(signer, &group.descriptor_hash)?,
+                None => false,
+            };
+            unenrolled_mask |= u64::from(!is_enrolled) << index;
+        }
+        Ok(unenrolled_mask)
     }
 
     pub fn get_unenrolled_mask(&self, manifest: &Manifest, group: &Group) -> io::Result<u64> {
@@ -96,12 +234,7 @@ impl StoreReader {
             }
             cache.revision
         };
-        let mut unenrolled_mask = 0;
-        for (index, member) in group.descriptor.iter_members() {
-            let enrollment =
-                self.find_enrollment(manifest, &member.operator_key, &descriptor_hash)?;
-            unenrolled_mask |= u64::from(enrollment.is_none()) << index;
-        }
+        let unenrolled_mask = self.compute_unenrolled_mask(manifest, group)?;
         let entry = CacheEntry {
             manifest_serial,
             revision,

@@ -15,6 +15,7 @@ mod completeness;
 mod editions;
 mod enrollments;
 mod group_binding;
+mod group_census;
 mod job_table;
 mod keys;
 mod listing;
@@ -55,6 +56,7 @@ pub use editions::{
 };
 pub use enrollments::GroupEnrollment;
 pub use group_binding::GroupBinding;
+pub use group_census::SpareMemberCounts;
 pub use job_table::{JobRecord, StoredJob};
 pub use listing::Page;
 pub use load_table::{LoadTable, PendingLoad, PriorityLoads};

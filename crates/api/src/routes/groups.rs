@@ -1,6 +1,6 @@
 //! Groups and their public keys.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, ops::Bound, sync::Arc};
 
 use axum::{Json, extract::State, response::Response};
 use frostproof_formats::{KeyFormat, compute_key_id, encode_public_key};
@@ -12,7 +12,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::{evidence::ExclusionView, page::Page};
 use crate::{
     authentication::Caller,
-    extract::{Path, Query},
+    extract::{Path, Query, validate_page_size},
     group_binding::{check_group_ready, resolve_group},
     jobs::Jobs,
     local_state::LocalState,
@@ -154,12 +154,27 @@ pub(super) async fn list_groups(
     let manifest = state.load_manifest(caller.received_at).await?;
     jobs.build_list_response(caller.token.token_hash, move || {
         let reader = &state.reader;
-        let mut ids = BTreeSet::from_iter(reader.list_bound_groups());
-        ids.extend(manifest.get_groups().keys().cloned());
+        let (cursor, page_size) = (query.cursor.as_deref(), validate_page_size(query.limit)?);
+        let ids = match caller.token.scope.get_groups() {
+            Some(ids) => BTreeSet::from_iter(ids.iter().cloned().filter(|id| {
+                manifest.get_group(id).is_some() || reader.get_group_binding(id).is_some()
+            })),
+            None => {
+                let start = cursor.map_or(Bound::Unbounded, Bound::Included);
+                let listed = manifest
+                    .get_groups()
+                    .range::<str, _>((start, Bound::Unbounded));
+                let mut ids =
+                    BTreeSet::from_iter(listed.take(page_size + 1).map(|(id, _)| id.clone()));
+                // A group with requests that the manifest lacks makes its page fail.
+                if !reader.is_committed_edition(&manifest) {
+                    ids.extend(reader.list_bound_groups());
+                }
+                ids
+            }
+        };
         let entries = ids.iter().map(|id| (&**id, id));
-        let page = Page::from_entries(entries, query.cursor.as_deref(), query.limit, |id| {
-            caller.can_access(id).then_some(id)
-        })?;
+        let page = Page::from_entries(entries, cursor, query.limit, Some)?;
         page.try_map(|id| {
             Ok(GroupView::new(
                 &state,

@@ -18,6 +18,7 @@ use crate::{
     authentication::Caller,
     barrier::describe_unreadiness,
     command_log::CommandLog,
+    jobs::Jobs,
     local_state::LocalState,
     problem::{ErrorCode, Problem},
     routing::build_route_headers,
@@ -110,6 +111,7 @@ fn restrict_view(
 pub(super) async fn get_status(
     State(state): State<Arc<LocalState>>,
     State(log): State<Arc<dyn CommandLog>>,
+    State(jobs): State<Arc<Jobs>>,
     Caller { token, .. }: Caller,
 ) -> Json<Status> {
     let (manifest, reader) = (state.get_manifest(), &state.reader);
@@ -124,18 +126,42 @@ pub(super) async fn get_status(
         Some(waits_ms[rank.checked_sub(1)?])
     };
     let is_visible = token.scope.create_filter();
-    let groups = Vec::from_iter(
-        manifest
-            .get_groups()
-            .values()
-            .filter(|group| is_visible(group.get_id())),
-    );
     let view = state.get_cluster_view();
-    let (signer_count, cluster) = if token.scope.get_groups().is_some() {
-        let members = HashSet::from_iter(groups.iter().flat_map(|group| &group.member_names));
-        (members.len(), restrict_view(&view, &members, &is_visible))
-    } else {
-        (document.signers.len(), json!(*view))
+    let (group_count, unavailable_group_count, signer_count, cluster) = match token
+        .scope
+        .get_groups()
+    {
+        Some(ids) => {
+            let ids = HashSet::<_>::from_iter(ids);
+            let groups = Vec::from_iter(ids.into_iter().filter_map(|id| manifest.get_group(id)));
+            let unavailable_groups =
+                (groups.iter().filter(|group| !group.retired)).filter(|group| {
+                    let unenrolled_mask = reader.get_unenrolled_mask_if_ready(&manifest, group);
+                    (view.get_availability(group, reader, unenrolled_mask)).count_spare_members()
+                        < 0
+                });
+            let members = HashSet::from_iter(groups.iter().flat_map(|group| &group.member_names));
+            let cluster = restrict_view(&view, &members, &is_visible);
+            (
+                groups.len(),
+                unavailable_groups.count(),
+                members.len(),
+                cluster,
+            )
+        }
+        None => {
+            let (reader, counted, shared_view) = (reader.clone(), manifest.clone(), view.clone());
+            // It waits while the enrollments of a large manifest are indexed.
+            let count_groups = move || reader.count_groups_by_spare_members(&counted, &shared_view);
+            let counts = jobs.run_read(count_groups).await;
+            let unavailable_count = counts.range(..0).map(|(_, count)| count).sum();
+            (
+                document.groups.len(),
+                unavailable_count,
+                document.signers.len(),
+                json!(*view),
+            )
+        }
     };
     let open_case_count = reader.count_open_cases(|descriptor_hash| {
         (manifest.get_group_by_hash(descriptor_hash))
@@ -156,15 +182,8 @@ pub(super) async fn get_status(
         version: env!("CARGO_PKG_VERSION"),
         deployment_id: document.deployment_id.to_string(),
         manifest_serial: document.serial,
-        group_count: groups.len(),
-        unavailable_group_count: (groups.iter().filter(|group| !group.retired))
-            .filter(|group| {
-                let unenrolled_mask = reader.get_unenrolled_mask_if_ready(&manifest, group);
-                view.get_availability(group, reader, unenrolled_mask)
-                    .count_spare_members()
-                    < 0
-            })
-            .count(),
+        group_count,
+        unavailable_group_count,
         signer_count,
         now_unix_ms,
         earliest_now_unix_ms: 0,

@@ -10,7 +10,7 @@ use anyhow::{Result, bail};
 use frostproof_client::{Client, Error, RequestState, SignRequest, SignedRequest};
 use frostproof_formats::encode_signature_file;
 use frostproof_protocol::{
-    Format, GroupEntry, Record, Name, OpenpgpStatement, SigningKey, Statement, derive_request_id,
+    Format, GroupEntry, Name, OpenpgpStatement, Record, SigningKey, Statement, derive_request_id,
 };
 use frostproof_provision::files::{Access, replace_file};
 use futures::{StreamExt, stream};
@@ -102,8 +102,8 @@ pub async fn export_keys_before_retirement(
         }
         anyhow::Ok(())
     };
-    let groups = (groups.iter())
-        .filter(|group| group.retired && group.formats.contains(&Format::Openpgp));
+    let groups =
+        (groups.iter()).filter(|group| group.retired && group.formats.contains(&Format::Openpgp));
     let exports = stream::iter(groups).for_each_concurrent(MAX_CONCURRENT_EXPORTS, async |group| {
         let id = &group.id;
         let result =

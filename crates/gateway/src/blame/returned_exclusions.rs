@@ -60,19 +60,17 @@ impl ExclusionCheck {
     fn has_enrollments(&self) -> bool {
         let ExclusionBundle { proof, accusations } = &*self.bundle;
         let descriptor_hash = &proof.package.descriptor_hash;
-        let find_enrollment = |identifier| {
+        let is_enrolled = |identifier| {
             let group = self.manifest.get_group_by_hash(descriptor_hash)?;
             let (_, member) = group.descriptor.find_member(identifier)?;
-            (self
-                .reader
-                .find_enrollment(&self.manifest, &member.operator_key, descriptor_hash))
-            .ok()?
+            let signer = self.manifest.get_signer(&member.operator_key)?;
+            self.reader.is_enrolled(signer, descriptor_hash).ok()
         };
         (accusations
             .iter()
             .map(|accusation| &accusation.body.accuser))
         .chain([&proof.envelope.body.identifier])
-        .all(|identifier| find_enrollment(identifier).is_some())
+        .all(|identifier| is_enrolled(identifier) == Some(true))
     }
 }
 

@@ -233,6 +233,9 @@ impl EditionLoader {
             self.state
                 .send_modify(|state| state.candidate = Some(latest));
         }
+        // Otherwise the first request or status call would index the enrollments.
+        let (reader, indexed) = (self.reader.clone(), manifest.clone());
+        tokio::task::spawn_blocking(move || reader.update_census(&indexed));
         self.publisher.set_committed_edition(
             &manifest,
             edition.signatures.json,

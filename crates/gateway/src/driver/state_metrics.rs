@@ -35,21 +35,13 @@ impl StateCollector {
     /// Counts the groups that are not retired. The result is indexed as [`SPARE_MEMBER_LABELS`].
     fn count_groups(
         &self,
-        manifest: &Manifest,
+        manifest: &Arc<Manifest>,
         view: &ClusterView,
     ) -> [i64; SPARE_MEMBER_LABELS.len()] {
         let mut group_counts = [0; SPARE_MEMBER_LABELS.len()];
-        for group in manifest
-            .get_groups()
-            .values()
-            .filter(|group| !group.retired)
-        {
-            let unenrolled_mask = self.reader.get_unenrolled_mask_if_ready(manifest, group);
-            let spare_count = view
-                .get_availability(group, &self.reader, unenrolled_mask)
-                .count_spare_members();
+        for (spare_count, count) in self.reader.count_groups_by_spare_members(manifest, view) {
             let index = usize::try_from(spare_count + 1).unwrap_or(0);
-            group_counts[index.min(SPARE_MEMBER_LABELS.len() - 1)] += 1;
+            group_counts[index.min(SPARE_MEMBER_LABELS.len() - 1)] += count as i64;
         }
         group_counts
     }

@@ -263,13 +263,21 @@ fn find_closest_group(
     manifest: &Manifest,
     get_count: impl Fn(&Group) -> usize,
 ) -> Option<(&Group, usize)> {
-    (manifest.get_groups().values())
+    let mut closest: Option<(&Group, usize)> = None;
+    for group in manifest
+        .get_groups()
+        .values()
         .filter(|group| !group.retired)
-        .map(|group| {
-            (
-                &**group,
-                usize::from(group.descriptor.threshold).saturating_sub(get_count(group)),
-            )
-        })
-        .min_by_key(|(_, missing_count)| *missing_count)
+    {
+        let missing_count =
+            usize::from(group.descriptor.threshold).saturating_sub(get_count(group));
+        if closest.is_none_or(|(_, count)| missing_count < count) {
+            closest = Some((group, missing_count));
+        }
+        // Once the members are connected, one of the first groups ends the search.
+        if missing_count == 0 {
+            break;
+        }
+    }
+    closest
 }

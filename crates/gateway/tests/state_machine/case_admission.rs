@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use frostproof_evidence::{fixture::FixtureRound, verify_exclusion};
 use frostproof_gateway::Output;
 use frostproof_protocol::{wire::*, *};
-use frostproof_store::{Command, Store};
+use frostproof_store::{ClusterView, Command, Outage, OutageKind, SpareMemberCounts, Store};
 
 use crate::{
     blame::{OBJECTION_TIMEOUT_MS, get_exclusion_count, send_accusations, submit_transcript},
@@ -205,6 +205,75 @@ fn coordinator_learns_of_the_unenrolled_members_once_for_each_link_and_change() 
     assert_eq!(list_omitted_masks(&mut harness, "c"), [0b1111]);
     upload_enrollments(&mut harness, uploads);
     assert_eq!(list_omitted_masks(&mut harness, "d"), [0]);
+}
+
+/// Returns how many groups the count has read.
+#[track_caller]
+fn assert_census(harness: &Harness, view: &ClusterView) -> usize {
+    let (reader, manifest) = (&harness.reader, &harness.manifest);
+    let mut expected = SpareMemberCounts::new();
+    for group in manifest
+        .get_groups()
+        .values()
+        .filter(|group| !group.retired)
+    {
+        let mask = reader.get_unenrolled_mask_if_ready(manifest, group);
+        let spare_count = view
+            .get_availability(group, reader, mask)
+            .count_spare_members();
+        *expected.entry(spare_count).or_default() += 1;
+    }
+    assert_eq!(
+        reader.count_groups_by_spare_members(manifest, view),
+        expected
+    );
+    reader.get_census_visit_count()
+}
+
+#[test]
+fn census_follows_each_change_and_reads_only_the_affected_groups() {
+    let mut harness = Harness::with_group_count(Store::create_in_memory(), 50);
+    let uploads = remove_enrollments(&mut harness, 0..5);
+    let mut view = ClusterView::default();
+    assert_eq!(assert_census(&harness, &view), 50);
+    assert_eq!(assert_census(&harness, &view), 0);
+    for upload in uploads {
+        harness.commit_command(upload);
+        assert_census(&harness, &view);
+    }
+
+    let outage = Outage {
+        state: OutageKind::Offline,
+        reason: None,
+        since_unix_ms: 0,
+    };
+    let [first, second] =
+        ["signer-1", "signer-2"].map(|name| (name.parse().unwrap(), outage.clone()));
+    view.offline_signers.extend([first.clone()]);
+    assert_eq!(assert_census(&harness, &view), 50);
+    (view.stalled_groups).insert("group-3".parse().unwrap(), [first, second].into());
+    assert_eq!(assert_census(&harness, &view), 0);
+
+    type Change = fn(&mut ManifestDocument);
+    let changes: [(Change, _); 5] = [
+        (|d| d.groups[7].retired = true, Some(1)),
+        (|d| d.groups[7].retired = false, Some(2)),
+        (|d| drop(d.groups.pop()), Some(1)),
+        (|d| d.signers[9].retired = true, None),
+        (|d| d.signers.swap(1, 9), None),
+    ];
+    for (change, expected_count) in changes {
+        let mut document = harness.manifest.get_document().clone();
+        document.serial += 1;
+        change(&mut document);
+        harness.manifest =
+            Arc::new(Manifest::with_base(document, Some(&harness.manifest)).unwrap());
+        let visit_count = assert_census(&harness, &view);
+        assert!(
+            expected_count.is_none_or(|count| count == visit_count),
+            "{visit_count}"
+        );
+    }
 }
 
 #[test]
