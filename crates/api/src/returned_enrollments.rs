@@ -49,6 +49,7 @@ async fn commit_enrollment(
     else {
         return Ok(());
     };
+    let operator_key = signer.key;
     let create_command =
         move |state: &LocalState| create_enrollment_command(state, &signer, enrollment);
     // Nearly always it is stored already, which needs no call to the leader.
@@ -57,7 +58,7 @@ async fn commit_enrollment(
         .await?
         .is_some()
     {
-        uploader.commit_upload(create_command).await?;
+        uploader.commit_upload(operator_key, create_command).await?;
     }
     Ok(())
 }

@@ -1,12 +1,9 @@
 //! Validates and commits what signers upload: public shares and enrollments.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use frostproof_protocol::{Enrollment, Hash, Manifest, PublicKey, Signed, SignerEntry};
+use foldhash::HashSet;
+use frostproof_protocol::{Enrollment, Hash, PublicKey, Signed, SignerEntry};
 use frostproof_provision::{PublicShares, validate_enrollment};
 use frostproof_store::{Command, PublicSharesRecord, Response};
 use tokio::{sync::Mutex, time::Instant};
@@ -21,13 +18,15 @@ use crate::{
 
 /// Room for about 10,000 groups.
 pub(crate) const MAX_UPLOAD_BYTES: usize = 4 << 20;
+/// Room for about 200,000 groups, with which an enrollment still fits a frame of a link.
+pub(crate) const MAX_ENROLLMENT_BYTES: usize = 13 << 20;
 /// Bounds what one signer can write to the log through one gateway. An enrollment needs no such bound, since each must add a group.
 const PUBLIC_SHARE_BYTES_PER_MS: u64 = 16;
 
 pub(crate) struct Uploader {
-    /// The earliest time of each signer's next upload of public shares. An upload holds the lock
-    /// until its commit, so each is checked against its signer's previous one.
-    next_upload_times: Mutex<HashMap<PublicKey, Instant>>,
+    /// The earliest time of each signer's next upload of public shares. An upload holds its signer's
+    /// lock until its commit, so each is checked against the previous one.
+    next_upload_times: Mutex<HashMap<PublicKey, Arc<Mutex<Option<Instant>>>>>,
     state: Arc<LocalState>,
     proposer: Arc<Proposer>,
     jobs: Arc<Jobs>,
@@ -57,16 +56,24 @@ impl Uploader {
     /// Commits the command that `create_command` makes from the current state, if it makes one.
     pub async fn commit_upload(
         &self,
+        operator_key: PublicKey,
         create_command: impl FnOnce(&LocalState) -> Result<Option<Command>, Problem> + Send + 'static,
     ) -> Result<(), Problem> {
-        let mut next_upload_times = self.next_upload_times.lock().await;
+        let signer_lock = (self
+            .next_upload_times
+            .lock()
+            .await
+            .entry(operator_key)
+            .or_default())
+        .clone();
+        let mut next_upload_at = signer_lock.lock().await;
         self.state.load_manifest(Instant::now()).await?;
         let Some(command) = self.prepare_command(create_command).await? else {
             return Ok(());
         };
         if let Command::SavePublicShares(record) = &command {
             let now = Instant::now();
-            let next_upload_at = next_upload_times.entry(record.operator_key).or_insert(now);
+            let next_upload_at = next_upload_at.get_or_insert(now);
             if now < *next_upload_at {
                 let wait_ms = (*next_upload_at - now).as_millis();
                 let detail = format!("this signer may upload again in {wait_ms} ms");
@@ -141,38 +148,30 @@ pub(crate) fn create_enrollment_command(
 ) -> Result<Option<Command>, Problem> {
     validate_enrollment(signer, &upload).map_err(Problem::from_malformed)?;
     let manifest = state.get_manifest();
-    let uploaded_hashes = list_known_descriptors(&manifest, &upload);
-    if uploaded_hashes.len() < upload.body.descriptor_hashes.len() {
+    let signer_index = manifest.get_peer(&signer.key).map(|peer| peer.index as u32);
+    let is_known = |hash: &Hash| {
+        (manifest.get_group_by_hash(hash).zip(signer_index))
+            .is_some_and(|(group, index)| group.signer_indexes.contains(&index))
+    };
+    let hashes = &upload.body.descriptor_hashes;
+    let uploaded_hashes = HashSet::from_iter(hashes);
+    if uploaded_hashes.len() < hashes.len() || !hashes.iter().all(is_known) {
         let detail = "the enrollment repeats a descriptor, or has one that this gateway's manifest does not list for the signer";
         return Err(Problem::new(ErrorCode::ManifestMismatch, detail));
     }
     let stored = state.reader.get_uploaded_enrollment(&signer.key)?;
     let mut is_new = true;
     for earlier in signer.enrollment.iter().chain(&stored) {
-        let earlier_hashes = list_known_descriptors(&manifest, earlier);
-        if !uploaded_hashes.is_superset(&earlier_hashes) {
+        let earlier_hashes = HashSet::from_iter(&earlier.body.descriptor_hashes);
+        if earlier_hashes
+            .difference(&uploaded_hashes)
+            .any(|hash| is_known(hash))
+        {
             return Err(Problem::from_malformed(
                 "the enrollment omits a group that the signer has accepted",
             ));
         }
-        is_new &= uploaded_hashes != earlier_hashes;
+        is_new &= !uploaded_hashes.is_subset(&earlier_hashes);
     }
     Ok(is_new.then(|| Command::SaveEnrollment(Box::new(upload))))
-}
-
-/// Returns the accepted descriptors that `manifest` lists with the enrolling signer as a member.
-fn list_known_descriptors<'a>(
-    manifest: &Manifest,
-    enrollment: &'a Signed<Enrollment>,
-) -> HashSet<&'a Hash> {
-    let Enrollment {
-        operator_key,
-        descriptor_hashes,
-        ..
-    } = &enrollment.body;
-    let is_known = |hash: &&Hash| {
-        (manifest.get_group_by_hash(hash))
-            .is_some_and(|group| group.descriptor.find_operator(operator_key).is_some())
-    };
-    descriptor_hashes.iter().filter(is_known).collect()
 }

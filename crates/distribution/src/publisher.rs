@@ -226,7 +226,8 @@ impl Publisher {
         (self.lock_state().peers.values())
             .filter(|peer| peer.link.get_version() < LinkVersion::V4)
             .filter_map(|peer| manifest.get_peer(&PublicKey(peer.link.get_peer_key())))
-            .filter_map(|peer| (!peer.retired).then(|| peer.name.clone()))
+            .filter(|peer| !peer.retired)
+            .map(|peer| peer.name.clone())
             .collect()
     }
 

@@ -6,8 +6,10 @@
 use std::{
     collections::BTreeMap,
     fs,
-    io::Write,
+    io::{self, Write},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Mutex,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,6 +22,7 @@ use crate::{
     MAX_MANIFEST_BYTES, Result,
     error::{ResultExt, ensure},
     files::{Access, read_file, replace_file, replace_file_with},
+    map_in_parallel,
 };
 
 pub const CHANGES_FILE_NAME: &str = "edition.changes";
@@ -28,7 +31,8 @@ const SNAPSHOT_EXTENSION: &str = "snapshot";
 const COMPACTION_RATIO: u64 = 64;
 /// A smaller write costs only its fsync.
 const MIN_COMPACTION_BYTES: u64 = 64 << 10;
-const WRITE_CHUNK_BYTES: usize = 1 << 20;
+const CHUNK_BYTES: usize = 1 << 20;
+const MIN_CHUNKS_PER_THREAD: usize = 8;
 
 /// An encoded [`EditionChange`], and the digests of the editions before and after it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -119,8 +123,7 @@ impl EditionCopy {
 
     fn load_prefix(&self, directory: &Path, change_count: usize) -> Result<Manifest> {
         let path = get_snapshot_path(directory, self.snapshot_digest);
-        let snapshot =
-            EditionChange::decode(&read_file(&path, Access::Public, MAX_MANIFEST_BYTES)?);
+        let snapshot = EditionChange::decode(&read_snapshot(&path).with_path(&path)?);
         let changes = &self.changes[..change_count];
         let manifest = (snapshot.and_then(|snapshot| snapshot.apply(None)))
             .and_then(|document| ChainedChange::apply_all(changes, document))
@@ -186,7 +189,7 @@ impl EditionCopy {
         let (document, digest) = (manifest.get_document(), manifest.get_digest());
         let (path, mut snapshot_bytes) = (get_snapshot_path(directory, digest), 0);
         replace_file_with(&path, Access::Public, |mut file| {
-            let mut chunks = EditionChange::between(None, document).into_chunks(WRITE_CHUNK_BYTES);
+            let mut chunks = EditionChange::between(None, document).into_chunks(CHUNK_BYTES);
             chunks.try_for_each(|chunk| {
                 snapshot_bytes += chunk.len() as u64;
                 file.write_all(&chunk)
@@ -216,6 +219,19 @@ impl EditionCopy {
             }
         }
     }
+}
+
+/// One thread would take longer to copy a large snapshot than all take to decode it.
+fn read_snapshot(path: &Path) -> io::Result<Vec<u8>> {
+    let file = fs::File::open(path)?;
+    let mut bytes = vec![0; file.metadata()?.len().min(MAX_MANIFEST_BYTES) as usize];
+    let chunks = Vec::from_iter(bytes.chunks_mut(CHUNK_BYTES).map(Mutex::new).enumerate());
+    let results = map_in_parallel(&chunks, MIN_CHUNKS_PER_THREAD, |(index, chunk)| {
+        let mut chunk = chunk.lock().expect("only this thread takes the lock");
+        file.read_exact_at(&mut chunk, (index * CHUNK_BYTES) as u64)
+    });
+    results.into_iter().collect::<io::Result<()>>()?;
+    Ok(bytes)
 }
 
 fn get_snapshot_path(directory: &Path, digest: Hash) -> PathBuf {

@@ -45,7 +45,42 @@ pub struct Extractor<M> {
     /// The document's entries, without the fields that extracts omit.
     requesters: Vec<Record<RequesterEntry>>,
     signers: Vec<Record<SignerEntry>>,
-    group_indexes_by_signer: OnceLock<Vec<Vec<u32>>>,
+    memberships: OnceLock<MembershipTable>,
+}
+
+/// The groups' references in contiguous memory. Reading each group for each of its members would
+/// miss the cache several times.
+struct MembershipTable {
+    group_indexes_by_signer: Vec<Vec<u32>>,
+    /// For each group, its signer indexes and then its requester indexes.
+    references: Vec<u32>,
+    /// The start of each of those lists, and the end of the last.
+    offsets: Vec<usize>,
+}
+
+impl MembershipTable {
+    fn new(manifest: &Manifest) -> Self {
+        let mut table = Self {
+            group_indexes_by_signer: vec![Vec::new(); manifest.get_document().signers.len()],
+            references: Vec::new(),
+            offsets: vec![0],
+        };
+        for (group, group_index) in manifest.get_ordered_groups().iter().zip(0..) {
+            for index in &group.signer_indexes {
+                table.group_indexes_by_signer[*index as usize].push(group_index);
+            }
+            for list in [&group.signer_indexes, &group.requester_indexes] {
+                table.references.extend_from_slice(list);
+                table.offsets.push(table.references.len());
+            }
+        }
+        table
+    }
+
+    fn get_references(&self, group_index: usize) -> [&[u32]; 2] {
+        [2 * group_index, 2 * group_index + 1]
+            .map(|index| &self.references[self.offsets[index]..self.offsets[index + 1]])
+    }
 }
 
 impl<M: Deref<Target = Manifest>> Extractor<M> {
@@ -54,7 +89,7 @@ impl<M: Deref<Target = Manifest>> Extractor<M> {
         Self {
             requesters: document.requesters.iter().map(strip_requester).collect(),
             signers: document.signers.iter().map(strip_signer).collect(),
-            group_indexes_by_signer: OnceLock::new(),
+            memberships: OnceLock::new(),
             manifest,
         }
     }
@@ -69,19 +104,10 @@ impl<M: Deref<Target = Manifest>> Extractor<M> {
     }
 
     pub fn get_signer_content(&self, signer_index: usize) -> Content<'_> {
-        let group_indexes_by_signer = self.group_indexes_by_signer.get_or_init(|| {
-            let mut lists = vec![Vec::new(); self.signers.len()];
-            for (group, group_index) in self.manifest.get_ordered_groups().iter().zip(0..) {
-                (group.signer_indexes.iter())
-                    .for_each(|index| lists[*index as usize].push(group_index));
-            }
-            lists
-        });
-        let group_indexes = group_indexes_by_signer[signer_index].iter();
-        self.select_content(
-            group_indexes.map(|index| *index as usize),
-            Some(signer_index),
-        )
+        let table = (self.memberships).get_or_init(|| MembershipTable::new(&self.manifest));
+        let groups = (table.group_indexes_by_signer[signer_index].iter())
+            .map(|index| (*index as usize, table.get_references(*index as usize)));
+        self.collect_content(groups, Some(signer_index))
     }
 
     fn select_content(
@@ -89,16 +115,29 @@ impl<M: Deref<Target = Manifest>> Extractor<M> {
         group_indexes: impl IntoIterator<Item = usize>,
         own_signer_index: Option<usize>,
     ) -> Content<'_> {
+        let groups = group_indexes.into_iter().map(|index| {
+            let group = &self.manifest.get_ordered_groups()[index];
+            (index, [&*group.signer_indexes, &group.requester_indexes])
+        });
+        self.collect_content(groups, own_signer_index)
+    }
+
+    /// Each of `selected_groups` is an index, with that group's signer indexes and requester indexes.
+    fn collect_content<'a>(
+        &'a self,
+        selected_groups: impl Iterator<Item = (usize, [&'a [u32]; 2])>,
+        own_signer_index: Option<usize>,
+    ) -> Content<'a> {
         let mut has_signer = vec![false; self.signers.len()];
         own_signer_index.inspect(|index| has_signer[*index] = true);
         let (mut groups, mut requester_indexes) = (Vec::new(), BTreeSet::new());
-        let mut previous_requester_indexes: &[u32] = &[];
-        for index in group_indexes {
-            let group = &self.manifest.get_ordered_groups()[index];
-            (group.signer_indexes.iter()).for_each(|index| has_signer[*index as usize] = true);
-            if *group.requester_indexes != *previous_requester_indexes {
-                previous_requester_indexes = &group.requester_indexes;
-                requester_indexes.extend(previous_requester_indexes.iter().copied());
+        let mut previous_requesters: &[u32] = &[];
+        for (index, [signers, requesters]) in selected_groups {
+            signers
+                .iter()
+                .for_each(|index| has_signer[*index as usize] = true);
+            if requesters != std::mem::replace(&mut previous_requesters, requesters) {
+                requester_indexes.extend(requesters.iter().copied());
             }
             groups.push(&self.manifest.get_document().groups[index]);
         }

@@ -116,7 +116,12 @@ pub(crate) fn read_versioned_json<T: DeserializeOwned>(
         version: u32,
     }
     let bytes = Zeroizing::new(read_file(path, access, max_bytes)?);
-    let VersionField { version } = parse_file(path, access, &bytes)?;
+    // A file that this crate has written starts with its version, which saves a pass over it.
+    let version = match bytes.starts_with(format!("{{\n  \"version\": {FILE_VERSION},").as_bytes())
+    {
+        true => FILE_VERSION,
+        false => parse_file::<VersionField>(path, access, &bytes)?.version,
+    };
     ensure!(
         version == FILE_VERSION,
         path.display(),

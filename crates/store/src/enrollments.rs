@@ -11,7 +11,7 @@ use frostproof_protocol::{
     map_in_parallel,
 };
 
-use crate::{Command, StoreReader, group_census::GroupCensus};
+use crate::{Command, Response, StoreReader, group_census::GroupCensus};
 
 const MIN_GROUPS_PER_THREAD: usize = 16384;
 
@@ -27,17 +27,33 @@ pub(crate) struct EnrollmentCache {
     entries: HashMap<Hash, CacheEntry>,
     /// By operator key, the entry whose enrollment was indexed last.
     listed: HashMap<PublicKey, (Record<SignerEntry>, AcceptedHashes)>,
-    /// By operator key, the revision of the signer's last upload, and its index once that is built.
-    uploaded: HashMap<PublicKey, (u64, Option<AcceptedHashes>)>,
+    /// By operator key.
+    uploaded: HashMap<PublicKey, AcceptedHashes>,
     pub(crate) census: Arc<Mutex<GroupCensus>>,
 }
 
-pub(crate) fn list_enrolling_keys(commands: &[Command]) -> Vec<PublicKey> {
-    let find_key = |command: &Command| match command {
-        Command::SaveEnrollment(enrollment) => Some(enrollment.body.operator_key),
+/// An enrollment in a batch of commands.
+pub(crate) struct IndexedUpload {
+    command_index: usize,
+    operator_key: PublicKey,
+    hashes: AcceptedHashes,
+}
+
+/// The writer indexes each upload, or else the first request in a new group would, on the leader's thread.
+pub(crate) fn index_uploads(commands: &[Command]) -> Vec<IndexedUpload> {
+    let index_upload = |(command_index, command): (usize, &Command)| match command {
+        Command::SaveEnrollment(enrollment) => Some(IndexedUpload {
+            command_index,
+            operator_key: enrollment.body.operator_key,
+            hashes: sort_hashes(enrollment.body.descriptor_hashes.clone()),
+        }),
         _ => None,
     };
-    commands.iter().filter_map(find_key).collect()
+    commands
+        .iter()
+        .enumerate()
+        .filter_map(index_upload)
+        .collect()
 }
 
 fn sort_hashes(mut hashes: Vec<Hash>) -> AcceptedHashes {
@@ -62,11 +78,13 @@ struct CacheEntry {
 }
 
 impl EnrollmentCache {
-    /// Call it after the uploads of `operator_keys` are readable.
-    pub(crate) fn record_uploads(&mut self, operator_keys: Vec<PublicKey>) {
-        for key in operator_keys {
-            self.revision += 1;
-            self.uploaded.insert(key, (self.revision, None));
+    /// Call it after the batch with `uploads` and `responses` is readable.
+    pub(crate) fn record_uploads(&mut self, uploads: Vec<IndexedUpload>, responses: &[Response]) {
+        for upload in uploads {
+            if responses[upload.command_index] == Response::Applied {
+                self.revision += 1;
+                self.uploaded.insert(upload.operator_key, upload.hashes);
+            }
         }
     }
 
@@ -196,20 +214,16 @@ impl StoreReader {
     }
 
     fn get_uploaded_hashes(&self, operator_key: &PublicKey) -> io::Result<AcceptedHashes> {
-        let cached = self.lock().enrollments.uploaded.get(operator_key).cloned();
-        let (revision, hashes) = cached.unwrap_or_default();
-        if let Some(hashes) = hashes {
-            return Ok(hashes);
+        if let Some(hashes) = self.lock().enrollments.uploaded.get(operator_key) {
+            return Ok(hashes.clone());
         }
         let uploaded = self.get_uploaded_enrollment(operator_key)?;
         let hashes =
             sort_hashes(uploaded.map_or(Vec::new(), |uploaded| uploaded.body.descriptor_hashes));
+        // The writer may have stored a later one meanwhile.
         let mut working_set = self.lock();
-        let cached = (working_set.enrollments.uploaded.entry(*operator_key)).or_default();
-        if cached.0 == revision {
-            cached.1 = Some(hashes.clone());
-        }
-        Ok(hashes)
+        let entry = working_set.enrollments.uploaded.entry(*operator_key);
+        Ok(entry.or_insert(hashes).clone())
     }
 
     fn compute_unenrolled_mask(&self, manifest: &Manifest, group: &Group) -> io::Result<u64> {

@@ -119,7 +119,7 @@ impl<B: Backend> Store<B> {
             running_time,
             events: Vec::new(),
         };
-        let enrolling_keys = crate::enrollments::list_enrolling_keys(&commands);
+        let uploads = crate::enrollments::index_uploads(&commands);
         let responses: Vec<_> = commands
             .into_iter()
             .map(|command| applier.apply(command))
@@ -155,7 +155,7 @@ impl<B: Backend> Store<B> {
 
         // After the commit: a request that has left the working set must be readable from the backend.
         let mut working_set = self.reader.lock();
-        working_set.enrollments.record_uploads(enrolling_keys);
+        working_set.enrollments.record_uploads(uploads, &responses);
         working_set.totals = totals;
         working_set.running_time = running_time;
         working_set.command_version = command_version;

@@ -1,9 +1,10 @@
 //! What signers' operators upload: public shares for the registry, and enrollments.
 
-use std::{collections::HashSet, io};
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use foldhash::HashSet;
 use frostproof_protocol::{Enrollment, PublicKey, Signed};
 
 use crate::{Response, StoreReader, apply::Applier, keys::Table};

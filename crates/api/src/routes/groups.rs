@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Bound, sync::Arc};
 
 use axum::{Json, extract::State, response::Response};
 use frostproof_formats::{KeyFormat, compute_key_id, encode_public_key};
-use frostproof_protocol::Group;
+use frostproof_protocol::{Group, Name};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
@@ -156,9 +156,12 @@ pub(super) async fn list_groups(
         let reader = &state.reader;
         let (cursor, page_size) = (query.cursor.as_deref(), validate_page_size(query.limit)?);
         let ids = match caller.token.scope.get_groups() {
-            Some(ids) => BTreeSet::from_iter(ids.iter().cloned().filter(|id| {
-                manifest.get_group(id).is_some() || reader.get_group_binding(id).is_some()
-            })),
+            Some(ids) => {
+                let exists = |id: &&Name| {
+                    manifest.get_group(id).is_some() || reader.get_group_binding(id).is_some()
+                };
+                ids.iter().filter(exists).cloned().collect()
+            }
             None => {
                 let start = cursor.map_or(Bound::Unbounded, Bound::Included);
                 let listed = manifest

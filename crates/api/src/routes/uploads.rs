@@ -23,7 +23,8 @@ use crate::{
     memory_budget::MemoryPermit,
     problem::{ErrorCode, Problem},
     uploader::{
-        MAX_UPLOAD_BYTES, Uploader, create_enrollment_command, create_public_shares_command,
+        MAX_ENROLLMENT_BYTES, MAX_UPLOAD_BYTES, Uploader, create_enrollment_command,
+        create_public_shares_command,
     },
 };
 
@@ -95,10 +96,11 @@ impl Operator {
         &self,
         bodies: &BodyReader,
         body: Body,
+        max_bytes: usize,
     ) -> Result<(Bytes, MemoryPermit), Problem> {
         let owner = Hash(self.signer.key.0);
         bodies
-            .read_body_of(owner, self.received_at, body, MAX_UPLOAD_BYTES)
+            .read_body_of(owner, self.received_at, body, max_bytes)
             .await
     }
 }
@@ -154,9 +156,11 @@ pub(super) async fn upload_public_shares(
     operator: Operator,
     body: Body,
 ) -> Result<StatusCode, Problem> {
-    let (json, _body_permit) = operator.read_body(&bodies, body).await?;
+    let (json, _body_permit) = operator.read_body(&bodies, body, MAX_UPLOAD_BYTES).await?;
     uploader
-        .commit_upload(move |state| create_public_shares_command(state, &operator.signer, &json))
+        .commit_upload(operator.signer.key, move |state| {
+            create_public_shares_command(state, &operator.signer, &json)
+        })
         .await?;
     Ok(StatusCode::NO_CONTENT)
 }
@@ -175,9 +179,11 @@ pub(super) async fn upload_enrollment(
     operator: Operator,
     body: Body,
 ) -> Result<StatusCode, Problem> {
-    let (json, _body_permit) = operator.read_body(&bodies, body).await?;
+    let (json, _body_permit) = operator
+        .read_body(&bodies, body, MAX_ENROLLMENT_BYTES)
+        .await?;
     uploader
-        .commit_upload(move |state| {
+        .commit_upload(operator.signer.key, move |state| {
             create_enrollment_command(state, &operator.signer, parse_body(&json)?)
         })
         .await?;

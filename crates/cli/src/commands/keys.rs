@@ -22,6 +22,9 @@ use super::{
 };
 use crate::client_commands::connection::Connection;
 
+/// So many fit the gateways' limit for an upload, with the longest group ids.
+const MAX_UPLOADED_SHARE_COUNT: usize = 9000;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Create a private key file for a node or a requester, and print its public key
@@ -105,14 +108,20 @@ impl Command {
                 let mut public_shares =
                     import_key_packages(&packages, operator_key, &secrets.shares_file)?;
                 let share_count = public_shares.shares.len();
+                let imported_shares = public_shares.clone();
                 if let Some(earlier) = earlier {
                     public_shares.add_earlier_shares(earlier);
                 }
                 write_public_output(&output, &public_shares)?;
                 drop(lock);
                 let next_step = if online {
+                    // An earlier import may have been offline. The gateways ignore published groups.
+                    let upload = match public_shares.shares.len() <= MAX_UPLOADED_SHARE_COUNT {
+                        true => &public_shares,
+                        false => &imported_shares,
+                    };
                     call_gateways(&connection, Some(&key), async |client| {
-                        client.upload_public_shares(&public_shares).await
+                        client.upload_public_shares(upload).await
                     })?;
                     "The gateways hold the public parts for the registry".to_owned()
                 } else {

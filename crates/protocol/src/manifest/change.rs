@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{Name, map_in_parallel, wire::encode_message};
 
-const MIN_RECORDS_PER_THREAD: usize = 4096;
+const MIN_BYTES_PER_THREAD: usize = 4 << 20;
 
 /// It does not name its base. Only the digest of the result shows that it was applied to the right one.
 #[derive(Clone, Debug)]
@@ -197,7 +197,11 @@ impl<T: PartialEq + BorshSerialize + BorshDeserialize + Send + Sync> ListChange<
             .collect::<Result<_, _>>()?;
         let decode_record =
             |bytes: &&[u8]| Record::decode(bytes).map_err(|error| error.to_string());
-        let inserted = map_in_parallel(&encodings, MIN_RECORDS_PER_THREAD, decode_record);
+        let size_bytes: usize = encodings.iter().map(|bytes| bytes.len()).sum();
+        let min_record_count = encodings
+            .len()
+            .div_ceil(size_bytes / MIN_BYTES_PER_THREAD + 1);
+        let inserted = map_in_parallel(&encodings, min_record_count, decode_record);
         let inserted = inserted.into_iter().collect::<Result<_, _>>();
         Ok(Self {
             splices,

@@ -1,6 +1,8 @@
 //! One group of the manifest, with its names resolved.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashMapExt};
 
 use super::{GroupEntry, ManifestDocument, Record};
 use crate::{
@@ -31,7 +33,7 @@ pub struct Group {
 /// Resolves the names in a document's groups.
 pub(super) struct NameIndex<'a> {
     document: &'a ManifestDocument,
-    /// The index and the organization, which all groups of the signer share.
+    /// The index and the organization, which has one allocation for each text.
     signers: HashMap<&'a str, (u32, Arc<str>)>,
     requesters: HashMap<&'a str, u32>,
 }
@@ -39,8 +41,12 @@ pub(super) struct NameIndex<'a> {
 impl<'a> NameIndex<'a> {
     /// Fails with the repeated name of a requester.
     pub fn new(document: &'a ManifestDocument) -> Result<Self, &'a Name> {
-        let signers = (document.signers.iter().zip(0..))
-            .map(|(entry, index)| (&*entry.name, (index, entry.organization.as_str().into())));
+        let mut organizations = HashMap::<&str, Arc<str>>::with_capacity(document.signers.len());
+        let signers = document.signers.iter().zip(0..).map(|(entry, index)| {
+            let text = entry.organization.as_str();
+            let organization = organizations.entry(text).or_insert_with(|| text.into());
+            (&*entry.name, (index, organization.clone()))
+        });
         let mut requesters = HashMap::with_capacity(document.requesters.len());
         for (entry, index) in document.requesters.iter().zip(0..) {
             if requesters.insert(&*entry.name, index).is_some() {
@@ -101,10 +107,7 @@ impl Group {
             let (signer_index, organization) = (names.signers.get(&*member.signer))
                 .ok_or_else(|| format!("member {} is not listed in signers", member.signer))?;
             let signer = &names.document.signers[*signer_index as usize];
-            if members
-                .iter()
-                .any(|other| other.organization == *organization)
-            {
+            if (members.iter()).any(|other| Arc::ptr_eq(&other.organization, organization)) {
                 return Err(format!(
                     "organization {:?} has more than one member",
                     signer.organization

@@ -1,16 +1,15 @@
 //! Resolves and indexes a document's groups, or takes them over from an earlier edition.
 
-use std::{
-    collections::{BTreeMap, HashMap, HashSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
+
+use foldhash::{HashMap, HashSet};
 
 use super::{
     Group, Manifest, ManifestDocument, ManifestError, create_entry_error, group::NameIndex,
 };
 use crate::{Hash, Name, PublicKey, map_in_parallel};
 
-const MIN_GROUPS_PER_THREAD: usize = 2048;
+const MIN_GROUPS_PER_THREAD: usize = 4096;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct GroupIndex {
@@ -40,17 +39,28 @@ impl GroupIndex {
             });
         }
 
-        let names = NameIndex::new(document)
-            .map_err(|name| create_entry_error("requester", name, "the name is repeated"))?;
-        let groups = map_in_parallel(&changed_indexes, MIN_GROUPS_PER_THREAD, |&position| {
-            let entry = &document.groups[position];
-            // The first digest of a whole manifest would hash all entries on one thread.
-            entry.get_digest();
-            match index.groups_by_id.get(&entry.id) {
-                Some(group) if group.entry == *entry && !is_affected(group) => Ok(group.clone()),
-                _ => Group::resolve(entry, &names).map(Arc::new),
-            }
-        });
+        // Each chunk has its own index, so that threads do not share its reference counts.
+        let resolve_chunk = |positions: &&[usize]| {
+            let names = NameIndex::new(document)
+                .map_err(|name| create_entry_error("requester", name, "the name is repeated"))?;
+            Ok(Vec::from_iter(positions.iter().map(|position| {
+                let entry = &document.groups[*position];
+                // The first digest of a whole manifest would hash all entries on one thread.
+                entry.get_digest();
+                match index.groups_by_id.get(&entry.id) {
+                    Some(group) if group.entry == *entry && !is_affected(group) => {
+                        Ok(group.clone())
+                    }
+                    _ => Group::resolve(entry, &names).map(Arc::new),
+                }
+            })))
+        };
+        let chunk_length = MIN_GROUPS_PER_THREAD.max(document.requesters.len());
+        let mut chunks = Vec::from_iter(changed_indexes.chunks(chunk_length));
+        // The requesters' names are checked even if no group has changed.
+        chunks.resize(chunks.len().max(1), &[]);
+        let groups = map_in_parallel(&chunks, 1, resolve_chunk);
+        let groups: Vec<_> = groups.into_iter().collect::<Result<_, ManifestError>>()?;
 
         let replaced_indexes =
             (changed_indexes.iter().copied()).chain(document.groups.len()..index.groups.len());
@@ -63,7 +73,10 @@ impl GroupIndex {
         let added_count = document.groups.len() - index.groups_by_id.len();
         index.indexes_by_hash.reserve(added_count);
         index.group_keys.reserve(added_count);
-        for (position, group) in changed_indexes.into_iter().zip(groups) {
+        for (position, group) in changed_indexes
+            .into_iter()
+            .zip(groups.into_iter().flatten())
+        {
             let entry = &mut document.groups[position];
             let group = (group.and_then(|group| index.insert_group(position, group)))
                 .map_err(|cause| create_entry_error("group", &entry.id, cause))?;

@@ -40,6 +40,8 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
+        // With glibc, the threads that decode a large manifest wait for each other's page faults.
+        crate::RoleAllocator::enable_mimalloc();
         match self {
             Self::Build(arguments) => arguments.run(),
             Self::Sign(arguments) => arguments.run(),
