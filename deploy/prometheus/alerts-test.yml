@@ -210,6 +210,49 @@ tests:
     alert_rule_test:
       - {eval_time: 50m, alertname: FrostproofCoordinatorBanned}
       - {eval_time: 50m, alertname: FrostproofMemberExcluded}
+  # Alerts name the group and the member.
+  - interval: 1m
+    input_series:
+      - {series: 'frostproof_gateway_groups{instance="a",spare_members="negative"}', values: 1x80}
+      - {series: 'frostproof_gateway_groups{instance="a",spare_members="2"}', values: 1x80}
+      - {series: 'frostproof_gateway_weakest_group_spare_members{instance="a",group="npm",member="signer-1"}', values: -1x80}
+      - {series: 'frostproof_gateway_weakest_group_spare_members{instance="a",group="pypi",member="signer-2"}', values: 2x80}
+      - {series: 'frostproof_gateway_weakest_group_spare_members{instance="a",group="rpm",member="signer-2"}', values: 4x80}
+      - {series: 'frostproof_gateway_exclusions{instance="a"}', values: 1x69 2x10}
+      - {series: 'frostproof_gateway_exclusion_timestamp_seconds{instance="a",group="rpm",member="signer-2"}', values: 1x80}
+      - {series: 'frostproof_gateway_exclusion_timestamp_seconds{instance="a",group="npm",member="signer-1"}', values: _x70 4200x10}
+      - {series: 'frostproof_gateway_banned_coordinators{instance="a"}', values: 0x69 1x10}
+      - {series: 'frostproof_gateway_ban_timestamp_seconds{instance="a",coordinator="east"}', values: 0x69 4200x10}
+      - {series: 'frostproof_gateway_ban_timestamp_seconds{instance="a",coordinator="west"}', values: 0x80}
+    alert_rule_test:
+      - eval_time: 80m
+        alertname: FrostproofGroupCannotSign
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "1 groups have fewer available members than their threshold"
+              description: "npm lacks signer-1. frostproof groups GROUP shows why; contact the members' organizations. If too many are excluded, create a new group and retire this one."
+      - eval_time: 80m
+        alertname: FrostproofGroupLowOnSpareMembers
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "1 groups have at most two spare members"
+              description: "npm lacks signer-1. pypi lacks signer-2. Contact the members that are offline, or plan a new group if they are excluded."
+      - eval_time: 80m
+        alertname: FrostproofMemberExcluded
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "A member was excluded in the last hour"
+              description: "npm has excluded signer-1. Download the evidence from the console, and tell the member's organization."
+      - eval_time: 80m
+        alertname: FrostproofCoordinatorBanned
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "A coordinator was banned in the last day"
+              description: "east is banned. Treat its machine and key as compromised. Retire it and add one with a new key."
   # Gateway b is not ready, and has an old view of everything.
   - interval: 1m
     input_series:

@@ -16,14 +16,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} groups have fewer available members than their threshold"
-          description: "frostproof groups GROUP names the members that are offline or declining; contact their organizations. If too many are excluded, create a new group and retire this one."
+          description: "{{ range query \"max by (group, member) (frostproof_gateway_weakest_group_spare_members) < 0\" | sortByLabel \"member\" | sortByLabel \"group\" }}{{ .Labels.group }} lacks {{ .Labels.member }}. {{ end }}frostproof groups GROUP shows why; contact the members' organizations. If too many are excluded, create a new group and retire this one."
       - alert: FrostproofGroupLowOnSpareMembers
         expr: max(sum by (instance) (frostproof_gateway_groups{spare_members=~"0|1|2"} unless on (instance) frostproof_gateway_ready == 0)) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} groups have at most two spare members"
-          description: "Contact the members that are offline, or plan a new group if they are excluded."
+          description: "{{ range query \"max by (group, member) (frostproof_gateway_weakest_group_spare_members) <= 2\" | sortByLabel \"member\" | sortByLabel \"group\" }}{{ .Labels.group }} lacks {{ .Labels.member }}. {{ end }}Contact the members that are offline, or plan a new group if they are excluded."
       - alert: FrostproofGatewayDown
         expr: max(frostproof_gateway_offline_gateways unless on (instance) frostproof_gateway_ready == 0) > 0
         for: 2m
@@ -105,13 +105,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A member was excluded in the last hour"
-          description: "Download the evidence from the console, and tell the member's organization."
+          description: "{{ range query \"max by (group, member) (frostproof_gateway_exclusion_timestamp_seconds) > time() - 3600\" | sortByLabel \"member\" | sortByLabel \"group\" }}{{ .Labels.group }} has excluded {{ .Labels.member }}. {{ end }}Download the evidence from the console, and tell the member's organization."
       - alert: FrostproofCoordinatorBanned
         expr: frostproof:gateway_banned_coordinators:max > min_over_time(frostproof:gateway_banned_coordinators:max[1d])
         labels: {severity: critical}
         annotations:
           summary: "A coordinator was banned in the last day"
-          description: "Treat its machine and key as compromised. Retire it and add one with a new key."
+          description: "{{ range query \"max by (coordinator) (frostproof_gateway_ban_timestamp_seconds > 0) > time() - 86400\" | sortByLabel \"coordinator\" }}{{ .Labels.coordinator }} is banned. {{ end }}Treat its machine and key as compromised. Retire it and add one with a new key."
       - alert: FrostproofClockOffset
         expr: abs(frostproof_gateway_clock_offset_seconds) > 10 and frostproof_gateway_ready == 1
         for: 5m

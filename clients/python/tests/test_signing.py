@@ -148,6 +148,18 @@ def test_search_finds_a_request_by_its_digest_and_time(cluster):
     assert list(client.list_requests(digest=digest, until=earlier)) == []
 
 
+def test_events_resume_after_a_cursor(cluster):
+    client = cluster.create_client()
+    *_, last = client.list_events()
+    token = client.issue_token("followed", None)
+    events = client.list_events(last.cursor, follow=True)
+    issued = next(event for event in events if event.type == "token_issued")
+    client.revoke_token(token.id)
+    revoked = next(event for event in events if event.type == "token_revoked")
+    assert (issued.token_id, revoked.token_id) == (token.id, token.id)
+    assert revoked in client.list_events(issued.cursor)
+
+
 def test_lookups_match_the_manifest_and_the_signed_request(cluster):
     client = cluster.create_client(",".join(cluster.urls))
     signed = client.sign_request(SignRequest("group-1", STATEMENT, priority="backfill"))

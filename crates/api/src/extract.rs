@@ -100,14 +100,20 @@ impl WaitQuery {
     }
 
     pub fn compute_deadline(&self, received_at: Instant) -> Result<Instant, Problem> {
-        if self.wait >= 0.0 {
-            return Ok(received_at + Duration::from_secs_f64(self.wait.min(MAX_WAIT_SECONDS)));
-        }
-        Err(Problem::from_malformed(format!(
-            "query parameter wait is {}: expected 0 or more seconds",
-            self.wait
-        )))
+        compute_wait_deadline(self.wait, received_at)
     }
+}
+
+pub(crate) fn compute_wait_deadline(
+    wait_seconds: f64,
+    received_at: Instant,
+) -> Result<Instant, Problem> {
+    if wait_seconds >= 0.0 {
+        return Ok(received_at + Duration::from_secs_f64(wait_seconds.min(MAX_WAIT_SECONDS)));
+    }
+    Err(Problem::from_malformed(format!(
+        "query parameter wait is {wait_seconds}: expected 0 or more seconds"
+    )))
 }
 
 #[derive(Deserialize, IntoParams)]

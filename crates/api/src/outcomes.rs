@@ -48,18 +48,28 @@ impl OutcomeWaiter {
         if deadline <= Instant::now() {
             return;
         }
+        if let Some(Ok(())) = self
+            .run_until(deadline, self.collect_outcomes(caller, answers))
+            .await
+        {
+            return;
+        }
+        Box::pin(self.read_applied_outcomes(caller, answers)).await
+    }
+
+    /// Returns `None` if `deadline`, isolation or shutdown comes before the end of `wait`.
+    pub async fn run_until<T>(
+        &self,
+        deadline: Instant,
+        wait: impl Future<Output = T>,
+    ) -> Option<T> {
         let isolation = self.isolation.get_token();
         tokio::select! {
             biased;
-            result = timeout_at(deadline, self.collect_outcomes(caller, answers)) => {
-                if let Ok(Ok(())) = result {
-                    return;
-                }
-            }
-            () = isolation.cancelled() => {}
-            () = self.shutdown.cancelled() => {}
+            result = timeout_at(deadline, wait) => result.ok(),
+            () = isolation.cancelled() => None,
+            () = self.shutdown.cancelled() => None,
         }
-        Box::pin(self.read_applied_outcomes(caller, answers)).await
     }
 
     /// Returns when each request has finished, or retention has deleted it.

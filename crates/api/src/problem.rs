@@ -28,6 +28,7 @@ pub(crate) enum ErrorCode {
     GroupNotFound,
     RequestNotFound,
     EvidenceNotFound,
+    CursorNotFound,
     TokenNotFound,
     PathNotFound,
     MethodNotAllowed,
@@ -80,6 +81,7 @@ impl ErrorCode {
             Self::GroupNotFound
             | Self::RequestNotFound
             | Self::EvidenceNotFound
+            | Self::CursorNotFound
             | Self::TokenNotFound
             | Self::PublisherNotFound
             | Self::PathNotFound => StatusCode::NOT_FOUND,

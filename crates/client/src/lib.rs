@@ -23,6 +23,7 @@
 mod batch;
 mod connections;
 mod error;
+mod events;
 pub mod failover;
 mod history;
 mod http;
@@ -42,6 +43,7 @@ mod tls;
 use std::{collections::HashMap, sync::Mutex, time::Duration};
 
 pub use error::{Error, Problem};
+pub use events::{Event, EventPage};
 pub use frostproof_protocol::{
     Hash, Name, Priority, PublicKey, RequestId, Signature, SigningKey, Statement,
 };

@@ -18,7 +18,7 @@ use crate::{
 
 /// Exceeds the time for which a gateway that is cut off can still accept a revoked token.
 const REVOCATION_DELAY: Duration = Duration::from_secs(2);
-const PAGE_SIZE: usize = 1000;
+pub(crate) const PAGE_SIZE: usize = 1000;
 /// The bound on the pages of one listing, should a gateway never end it.
 const MAX_PAGE_COUNT: usize = 100_000;
 

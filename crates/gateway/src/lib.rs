@@ -21,6 +21,7 @@ mod job_tokens;
 mod metrics;
 mod omissions;
 mod reports;
+mod spare_members;
 mod stall_hints;
 mod timekeeper;
 mod verification;

@@ -138,6 +138,9 @@ impl Applier<'_> {
                 return self.apply(*command);
             }
             Command::MoveToSegments => self.move_indexed_requests()?,
+            Command::ReportSpareMembers { unix_ms, reports } => {
+                self.report_spare_members(unix_ms, reports)?
+            }
             Command::SetRetention(policy) => return self.set_retention(policy),
             Command::PruneExpired {
                 end_sequence,
@@ -177,7 +180,11 @@ impl Applier<'_> {
             let key = Table::UnconfirmedEndSequence.get_prefix();
             self.transaction.put(key, &self.totals.accepted_count);
         }
+        let starts_feed = self.command_version < 4 && version >= 4;
         self.command_version = self.command_version.max(version);
+        if starts_feed {
+            self.append_earlier_evidence()?;
+        }
         Ok(is_higher)
     }
 
@@ -405,6 +412,7 @@ impl Applier<'_> {
             excluded_at_unix_ms: unix_ms,
         };
         self.transaction.put(exclusion_key, &(ordinal, &record));
+        self.append_event((&record).into())?;
         self.events.push(StoreEvent::Excluded(record));
         self.close_cases(Table::Case.build_key(&key), |_| true)?;
         Ok(true)
@@ -428,6 +436,7 @@ impl Applier<'_> {
                 banned_at_unix_ms: unix_ms,
             };
             self.transaction.put(ban_key, &(ordinal, &record));
+            self.append_event((&record).into())?;
             self.events.push(StoreEvent::Banned(record));
         }
         // Any round of this coordinator may have a second header whose holder is slow or has crashed

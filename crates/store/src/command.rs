@@ -11,7 +11,7 @@ use frostproof_protocol::{
 use crate::{
     CaseAnswers, CaseKey, CaseRecord, JobRecord, LocalRunningTime, MemberKey, Outcome,
     PublicSharesRecord, PublicationId, RecordChange, Request, RequestOrigin, RetentionPolicy,
-    TokenRecord, keys::encode_value,
+    SpareReport, TokenRecord, keys::encode_value,
 };
 
 /// The newest command version. Version 1 ends with [`Command::Prune`], and version 2 with
@@ -168,6 +168,11 @@ pub enum Command {
     WithJob {
         job: Arc<JobRecord>,
         command: Box<Command>,
+    },
+    /// Adds the changes of each report to the event feed, unless its group's mask has changed.
+    ReportSpareMembers {
+        unix_ms: u64,
+        reports: Vec<SpareReport>,
     },
 }
 

@@ -11,7 +11,7 @@ use frostproof_protocol::{Hash, Manifest};
 use frostproof_replication::LARGE_COMMAND_BYTES;
 
 use crate::{
-    Command, Response, StoreReader,
+    Command, EventKind, FeedEvent, Response, StoreReader,
     apply::Applier,
     backend::{Order, create_corruption_error},
     keys::{Key, Table, encode_value, get_prefix_range},
@@ -273,6 +273,13 @@ impl Applier<'_> {
             } else {
                 self.transaction.put(index_key, &id);
             }
+        }
+        if (self.read_edition_head()?).is_none_or(|head| head.digest != digest) {
+            let kind = EventKind::EditionCommitted { serial, digest };
+            self.append_event(FeedEvent {
+                unix_ms: None,
+                kind,
+            })?;
         }
         let head = EditionHead {
             revision: id.revision,

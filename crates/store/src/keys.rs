@@ -101,6 +101,14 @@ pub(crate) enum Table {
     SegmentsBySequence = 44,
     /// Segment number to the sequences whose three values it deletes. Only in a write buffer.
     ReleasedSequences = 45,
+    /// Number to `FeedEvent`.
+    Event = 50,
+    /// One value: the number of the next event.
+    EventCount = 51,
+    /// One value: the leader's Unix time at the last tick. It only dates events.
+    LeaderTime = 52,
+    /// Hash of a group id to that id and the members that the feed has reported as unavailable.
+    UnavailableMask = 53,
     /// A CI job's key to `StoredJob`.
     Job = 60,
 }

@@ -14,6 +14,7 @@ mod command;
 mod completeness;
 mod editions;
 mod enrollments;
+mod event_feed;
 mod group_binding;
 mod group_census;
 mod job_table;
@@ -35,6 +36,7 @@ mod running_time;
 mod segment_writer;
 mod segments;
 mod snapshot;
+mod spare_members;
 mod store;
 mod term_index;
 mod token;
@@ -55,6 +57,7 @@ pub use editions::{
     PublicationId, RecordChange, RecordKey, StoredEdition,
 };
 pub use enrollments::GroupEnrollment;
+pub use event_feed::{EventCursor, EventKind, EventPage, FeedEvent, TokenSummary};
 pub use group_binding::GroupBinding;
 pub use group_census::SpareMemberCounts;
 pub use job_table::{JobRecord, StoredJob};
@@ -73,6 +76,7 @@ pub use segments::{
     Archive, MaintenanceReport, SegmentError, SegmentMaintenance, SegmentName, SegmentRecord,
 };
 pub use snapshot::{IncomingSnapshot, Snapshot};
+pub use spare_members::{SpareChange, SpareReport, Unavailability};
 pub use store::Store;
 pub use token::{RevokedToken, TokenLimits, TokenRecord, TokenScope};
 pub use uploads::PublicSharesRecord;

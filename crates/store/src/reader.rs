@@ -6,6 +6,7 @@ use std::{
 };
 
 use frostproof_protocol::{Evidence, Hash, Name, RequestId};
+use tokio::sync::watch;
 
 use crate::{
     BanRecord, CaseAnswers, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, PendingLoad,
@@ -19,6 +20,7 @@ pub struct StoreReader {
     pub(crate) backend: Arc<dyn Backend>,
     working_set: Arc<Mutex<WorkingSet>>,
     pub(crate) recent: Arc<Mutex<RecentRequests>>,
+    pub(crate) feed_changes: watch::Sender<()>,
     pub(crate) archive_access: ArchiveAccess,
 }
 
@@ -28,6 +30,7 @@ impl StoreReader {
             backend,
             working_set: Arc::default(),
             recent: Arc::default(),
+            feed_changes: watch::Sender::default(),
             archive_access: ArchiveAccess::Denied,
         }
     }

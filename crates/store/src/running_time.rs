@@ -128,6 +128,7 @@ impl Applier<'_> {
     ) -> io::Result<()> {
         Arc::make_mut(&mut self.running_time).running_ms = running_ms;
         (self.transaction).put(Table::RunningTime.get_prefix(), &running_ms);
+        (self.transaction).put(Table::LeaderTime.get_prefix(), &leader_unix_ms);
         let last = self.running_time.marks.last().copied().unwrap_or_default();
         let mark = Mark {
             running_ms,

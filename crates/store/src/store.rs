@@ -150,6 +150,7 @@ impl<B: Backend> Store<B> {
         if let Some(history) = self.unwritten_history.take() {
             transaction.put(Table::History.get_prefix(), &history);
         }
+        let has_feed_event = transaction.is_changed(&Table::EventCount.get_prefix());
         transaction.commit()?;
         self.position = Some(position);
 
@@ -169,6 +170,9 @@ impl<B: Backend> Store<B> {
         // Under the lock, so that a new request is visible exactly when the working set has it.
         self.segment_writer.publish_state(&self.reader, &totals);
         drop(working_set);
+        if has_feed_event {
+            self.reader.feed_changes.send_replace(());
+        }
         for (request, outcome) in finished {
             for waiter in request.waiters {
                 waiter.complete(outcome.clone());
@@ -256,6 +260,7 @@ impl<B: Backend> Store<B> {
         recent.incarnation = segment_writer.incarnation;
         *self.reader.lock_recent() = recent;
         *self.reader.lock() = working_set;
+        self.reader.feed_changes.send_replace(());
         self.segment_writer = segment_writer;
         self.backend
             .get_segments()

@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use frostproof_protocol::Hash;
 
 use crate::{
-    RevokedToken, StoreEvent, StoreReader, TokenRecord,
+    EventKind, FeedEvent, RevokedToken, StoreEvent, StoreReader, TokenRecord,
     apply::Applier,
     keys::{Key, Table},
     transaction::Transaction,
@@ -23,6 +23,10 @@ impl Applier<'_> {
         }
         self.transaction.put(key, &Some(&record));
         tracing::info!(token_id = record.id, name = ?record.name, scope = ?record.scope, "stored a token");
+        self.append_event(FeedEvent {
+            unix_ms: Some(record.created_at_unix_ms),
+            kind: EventKind::TokenAdded((&record).into()),
+        })?;
         self.events.push(StoreEvent::TokenAdded(Arc::new(record)));
         Ok(true)
     }
@@ -39,11 +43,11 @@ impl Applier<'_> {
     }
 
     pub(crate) fn revoke_token(&mut self, token_hash: Hash) -> io::Result<bool> {
-        Ok(self.remove_token(token_hash)?.is_some())
+        Ok(self.remove_token(token_hash, None)?.is_some())
     }
 
     pub(crate) fn archive_token(&mut self, token_hash: Hash, unix_ms: u64) -> io::Result<bool> {
-        let Some(record) = self.remove_token(token_hash)? else {
+        let Some(record) = self.remove_token(token_hash, Some(unix_ms))? else {
             return Ok(false);
         };
         let key = build_revoked_key(&record.id);
@@ -57,7 +61,11 @@ impl Applier<'_> {
         Ok(true)
     }
 
-    fn remove_token(&mut self, token_hash: Hash) -> io::Result<Option<TokenRecord>> {
+    fn remove_token(
+        &mut self,
+        token_hash: Hash,
+        unix_ms: Option<u64>,
+    ) -> io::Result<Option<TokenRecord>> {
         let key = Table::Token.build_key(&token_hash);
         let Some(record) = self
             .transaction
@@ -69,6 +77,8 @@ impl Applier<'_> {
         // The entry stays, so that a late duplicate of `AddToken` cannot restore the token.
         self.transaction.put(key, &None::<TokenRecord>);
         tracing::info!(token_id = record.id, name = ?record.name, "stored a token's revocation");
+        let kind = EventKind::TokenRevoked((&record).into());
+        self.append_event(FeedEvent { unix_ms, kind })?;
         self.events.push(StoreEvent::TokenRevoked(token_hash));
         Ok(Some(record))
     }

@@ -25,6 +25,8 @@ from ._responses import (
     BodyT,
     ClusterStatus,
     Equivocation,
+    Event,
+    EventPage,
     Exclusion,
     Group,
     IssuedToken,
@@ -35,6 +37,8 @@ from ._responses import (
 )
 
 DEFAULT_SIGN_TIMEOUT_SECONDS = 600.0
+# A gateway that stops or has no leader ends a wait at once.
+_MIN_EVENT_POLL_SECONDS = 0.1
 _PAGE_ITEM_COUNT = 1000
 _KEY_LOOKUP_THREAD_COUNT = 32
 # Exceeds the time for which a gateway that is cut off can still accept a revoked token.
@@ -257,6 +261,22 @@ class Client:
 
     def list_equivocations(self) -> Iterator[Equivocation]:
         return self._iterate_pages(Page[Equivocation], "equivocations")
+
+    def list_events(self, cursor: str | None = None, *, follow: bool = False) -> Iterator[Event]:
+        """Iterate over the events after `cursor`, oldest first. With `follow`, wait for new ones.
+
+        After an error, continue with the `cursor` of the last event.
+        """
+        while True:
+            query = {"limit": str(_PAGE_ITEM_COUNT), "cursor": cursor}
+            call = Call("GET", ["events"], query, is_long_poll=follow, is_repeated_poll=follow)
+            page = parse_body(EventPage, self._execute_call(call))
+            yield from page.items
+            if not (page.has_more or follow):
+                return
+            if not (page.has_more or page.items):
+                time.sleep(_MIN_EVENT_POLL_SECONDS)
+            cursor = page.next_cursor
 
     def list_tokens(self) -> Iterator[Token]:
         return self._iterate_pages(Page[Token], "tokens")

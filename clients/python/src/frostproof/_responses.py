@@ -102,6 +102,22 @@ class Equivocation(ResponseBody):
     banned_at_unix_ms: int
 
 
+class Event(ResponseBody):
+    """The other fields of its `type` are attributes too."""
+
+    cursor: str
+    type: str
+    unix_ms: int | None = None
+    group: str | None = None
+    member: str | None = None
+
+
+class EventPage(ResponseBody):
+    items: list[Event]
+    next_cursor: str
+    has_more: bool
+
+
 class Group(ResponseBody):
     id: str
     threshold: int

@@ -2,6 +2,7 @@
 
 mod attribution;
 mod batches;
+mod events;
 mod evidence;
 mod groups;
 mod history;
@@ -55,6 +56,7 @@ pub(crate) fn build_router(parts: Arc<Parts>, context: &ApiContext) -> Router {
         .routes(routes!(groups::get_public_key))
         .routes(routes!(history::get_history_page))
         .routes(routes!(history::get_group_manifest))
+        .routes(routes!(events::list_events))
         .routes(routes!(evidence::list_exclusions))
         .routes(routes!(evidence::list_equivocations))
         .routes(routes!(evidence::get_evidence))

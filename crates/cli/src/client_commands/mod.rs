@@ -3,6 +3,7 @@
 mod attestation_options;
 mod cancel;
 pub(crate) mod connection;
+mod events;
 mod evidence;
 mod exclusions;
 mod file_format;
@@ -56,6 +57,8 @@ pub enum Command {
     Cancel(cancel::Arguments),
     /// List excluded members and banned coordinators
     Exclusions(exclusions::Arguments),
+    /// Print or follow exclusions, bans, editions, token changes and losses of spare members
+    Events(events::Arguments),
     /// Export evidence for an outside checker
     #[command(subcommand)]
     Evidence(evidence::Command),
@@ -88,6 +91,7 @@ impl Command {
                 Self::Requests(arguments) => arguments.run().await,
                 Self::Cancel(arguments) => arguments.run().await,
                 Self::Exclusions(arguments) => arguments.run().await,
+                Self::Events(arguments) => arguments.run().await,
                 Self::Evidence(command) => command.run().await,
                 Self::History(command) => command.run().await,
                 Self::Retention(arguments) => arguments.run().await,

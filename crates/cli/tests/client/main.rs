@@ -5,6 +5,7 @@ mod attestations;
 mod audit;
 mod cancellation;
 mod connections;
+mod events;
 mod evidence;
 mod existing_signatures;
 mod formats;

@@ -19,6 +19,7 @@ mod retention;
 mod scrub;
 mod segments;
 mod setup;
+mod spare_members;
 mod staging;
 mod state_metrics;
 mod term;
@@ -219,6 +220,13 @@ async fn serve(
     let segments =
         segments::SegmentTasks::new(maintenance, replica.clone(), reader.clone(), &mut registry);
     tokio::spawn(segments.run());
+    spare_members::SpareMemberTask {
+        replica: replica.clone(),
+        reader: reader.clone(),
+        manifest: manifest.subscribe(),
+        cluster_view: cluster_view.subscribe(),
+    }
+    .spawn(&mut registry);
     let registry = Arc::new(registry);
     let _metrics_server = match config.metrics_listen {
         Some(listen) => {

@@ -45,11 +45,18 @@ async fn cluster_exports_every_metric_of_the_alerts_dashboard_and_manual() {
     let scrape_cluster = async || {
         let texts = scraper.scrape_nodes(&cluster.cluster.nodes).await;
         let text = texts.into_iter().collect::<Option<String>>();
-        Ok(text.filter(|text| sum_metric(text, "frostproof_gateway_exclusions") == 3 * 6))
+        let named_member = "frostproof_gateway_weakest_group_spare_members{group=\"group-1\"";
+        Ok(text.filter(|text| {
+            sum_metric(text, "frostproof_gateway_exclusions") == 3 * 6
+                && text.matches(named_member).count() >= 6
+        }))
     };
-    let text = wait_until("each gateway has six exclusions", scrape_cluster)
-        .await
-        .unwrap();
+    let text = wait_until(
+        "each gateway has six exclusions, and the leader names them",
+        scrape_cluster,
+    )
+    .await
+    .unwrap();
 
     let exported: BTreeSet<_> = text
         .lines()
