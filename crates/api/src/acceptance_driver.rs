@@ -110,7 +110,10 @@ impl AcceptanceDriver {
         let unlisted_groups =
             Vec::from_iter(requests.iter().enumerate().filter_map(|(index, request)| {
                 let group = &request.as_ref().ok()?.group;
-                (manifest.get_group(group).is_none()).then(|| (index, group.clone()))
+                // An invalid name is in no edition, and can fill the whole body.
+                (manifest.get_group(group).is_none()
+                    && group.parse::<frostproof_protocol::Name>().is_ok())
+                .then(|| (index, group.clone()))
             }));
         let request_count = requests.len();
         let job = (call.caller.job.as_ref())
