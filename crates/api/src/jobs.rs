@@ -190,14 +190,15 @@ mod tests {
                     .send(list_job())
                     .map_err(Problem::from_unavailable)
             };
-            let (read_id, computation_id, backfill_id, response) = tokio::join!(
+            let (read_id, archive_id, computation_id, backfill_id, response) = tokio::join!(
                 jobs.run_read(create_job()),
+                jobs.run_archive_read(create_job()),
                 jobs.run_computation(None, JobClass::LargeCall, create_job()),
                 jobs.run_computation(None, JobClass::Backfill, create_job()),
                 jobs.build_list_response(Hash([0; 32]), build_list),
             );
             response.unwrap();
-            [read_id, computation_id, backfill_id]
+            [read_id, archive_id, computation_id, backfill_id]
         };
         let mut calls = Vec::from_iter((0..JOB_COUNT).map(|index| Box::pin(run_jobs(index))));
         {
@@ -207,6 +208,11 @@ mod tests {
         let mut thread_ids = HashSet::<_>::from_iter(join_all(calls).await.concat());
         thread_ids.extend(list_thread_ids.try_iter());
         // Four read, two compute and one lists.
-        assert!(thread_ids.len() <= 7, "{} threads", thread_ids.len());
+        let max_thread_count = 7 + ARCHIVE_THREAD_COUNT;
+        assert!(
+            thread_ids.len() <= max_thread_count,
+            "{} threads",
+            thread_ids.len()
+        );
     }
 }

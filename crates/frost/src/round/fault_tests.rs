@@ -199,6 +199,17 @@ fn corrupt_secret_yields_no_share() {
     }
 }
 
+/// The share then implies the negated commitment share, which has the same y coordinate.
+#[test]
+fn negated_nonce_yields_no_share() {
+    let (rounds, key_share) = create_both_rounds([0, 1, 2]);
+    for round in rounds {
+        let mut nonce = generate_own_nonce();
+        **nonce.scalars = nonce.scalars.map(|scalar| -scalar);
+        assert_eq!(sign_round(&round, nonce, &key_share), INVALID_SHARE);
+    }
+}
+
 #[test]
 fn corrupt_verifying_share_yields_no_share() {
     let (rounds, mut key_share) = create_both_rounds([0, 1, 2]);

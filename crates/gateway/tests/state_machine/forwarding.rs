@@ -4,11 +4,12 @@ use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use frostproof_gateway::{
     Document, FollowerReport, FollowerToLeader, LeaderToFollower, Output, REACHABILITY_INTERVAL,
+    Reachability,
 };
 use frostproof_protocol::{wire::*, *};
 
 use crate::{
-    blame::{create_round, submit_transcript},
+    blame::{create_round, send_accusations, submit_transcript},
     harness::{Harness, NO_DEADLINE, get_node_key},
 };
 
@@ -18,6 +19,9 @@ const INTERVAL_MS: u64 = REACHABILITY_INTERVAL.as_millis() as u64;
 struct Cluster {
     gateways: [Harness; 3],
     keys: [PublicKey; 3],
+    node_indexes: [usize; 3],
+    /// While set, the followers report that they reach no peer.
+    are_reports_empty: bool,
     /// The index of a gateway, and a peer or another gateway. The link stays open.
     cut_links: BTreeSet<(usize, PublicKey)>,
     /// The coordinators whose large message the followers are receiving.
@@ -56,6 +60,8 @@ impl Cluster {
         Self {
             gateways,
             keys,
+            node_indexes: [0, 1, 2],
+            are_reports_empty: false,
             cut_links: BTreeSet::new(),
             sending_keys: Vec::new(),
             ready_signer_count: 15,
@@ -71,6 +77,19 @@ impl Cluster {
         cluster.gateways[0].dispatches.clear();
         (cluster.cut_links).extend(cluster.gateways[0].coordinators.map(|key| (0, key)));
         cluster
+    }
+
+    /// No follower can forward, and only the followers reach member 1.
+    fn without_forwarding() -> Self {
+        let mut cluster = Self::new();
+        for key in [cluster.keys[1], cluster.keys[2], cluster.get_member_key(1)] {
+            cluster.disconnect_at_leader(key);
+        }
+        cluster
+    }
+
+    fn get_successor_and_seconds(&self) -> Option<(usize, u64)> {
+        (self.successor).map(|(node_index, time)| (node_index, time.as_secs()))
     }
 
     fn get_member_key(&self, index: usize) -> PublicKey {
@@ -101,7 +120,7 @@ impl Cluster {
             }
             let [leader, followers @ ..] = &mut self.gateways;
             let (now, mut reports) = (leader.get_now(), Vec::new());
-            for (node_index, follower) in (1..).zip(followers) {
+            for (index, follower) in (1..).zip(followers) {
                 let gateway = &mut follower.gateway;
                 for key in gateway.select_ping_targets(now, |signer| {
                     !leader.gateway.is_signer_reachable(&signer.key)
@@ -111,18 +130,20 @@ impl Cluster {
                         .push(Output::SendToSigner(key, GatewayToSigner::Ping));
                 }
                 gateway.send_relay_heartbeats(&self.sending_keys);
-                let (key, reachability) = (
-                    self.keys[node_index],
-                    gateway.update_reachability(now).clone(),
-                );
+                let reachability = gateway.update_reachability(now).clone();
                 reports.push(FollowerReport {
-                    node_index,
-                    key,
-                    reachability,
+                    node_index: self.node_indexes[index],
+                    key: self.keys[index],
+                    reachability: match self.are_reports_empty {
+                        true => Reachability::default(),
+                        false => reachability,
+                    },
                 });
             }
             leader.gateway.update_routes(now, &reports);
-            let successor = leader.gateway.select_successor(0, &reports);
+            let successor = leader
+                .gateway
+                .select_successor(self.node_indexes[0], &reports);
             self.successor = self
                 .successor
                 .or(successor.map(|index| (index, now.monotonic)));
@@ -201,6 +222,18 @@ fn coordinator_that_is_lost_to_all_gateways_gets_no_route() {
     }
     cluster.run(3000);
     assert_eq!((cluster.routes.len(), cluster.successor), (0, None));
+}
+
+#[test]
+fn route_needs_the_coordinator_in_most_reports_but_not_in_all() {
+    for (pattern, expects_route) in [([false, false, true], true), ([false, true, true], false)] {
+        let mut cluster = Cluster::with_isolated_leader();
+        for are_reports_empty in pattern.repeat(20) {
+            cluster.are_reports_empty = are_reports_empty;
+            cluster.run(INTERVAL_MS);
+        }
+        assert_eq!(!cluster.routes.is_empty(), expects_route, "{pattern:?}");
+    }
 }
 
 #[test]
@@ -310,6 +343,16 @@ fn case_reaches_a_member_whose_link_to_the_leader_is_closed_or_dead() {
 }
 
 #[test]
+fn member_that_answers_pings_but_no_case_gets_no_route() {
+    let mut cluster = Cluster::new();
+    let leader = &mut cluster.gateways[0];
+    let round = create_round(leader, b"m", 0);
+    submit_transcript(leader, &round, &round.create_invalid_proof(0));
+    cluster.run(20_000);
+    assert_eq!((cluster.routes.len(), cluster.successor), (0, None));
+}
+
+#[test]
 fn only_the_leader_opens_a_route_and_only_its_follower_speaks_for_the_peer() {
     let mut cluster = Cluster::with_isolated_leader();
     let (peer, now) = (
@@ -350,10 +393,7 @@ fn leadership_moves_for_a_peer_only_if_its_follower_cannot_forward_and_work_has_
     cluster.run(2000);
     assert!(matches!(cluster.successor, Some((1, time)) if time.as_millis() < 1200));
 
-    let mut cluster = Cluster::new();
-    for key in [cluster.keys[1], cluster.keys[2], cluster.get_member_key(1)] {
-        cluster.disconnect_at_leader(key);
-    }
+    let mut cluster = Cluster::without_forwarding();
     cluster.run(15_000);
     assert_eq!(cluster.successor, None);
     let leader = &mut cluster.gateways[0];
@@ -361,4 +401,71 @@ fn leadership_moves_for_a_peer_only_if_its_follower_cannot_forward_and_work_has_
     submit_transcript(leader, &round, &round.create_invalid_proof(0));
     cluster.run(12_000);
     assert!(matches!(cluster.successor, Some((1, time)) if time.as_secs() == 26));
+}
+
+#[test]
+fn stalled_group_moves_the_leadership_only_while_a_member_answers_a_follower() {
+    for (answer_duration_ms, expected) in [(u64::MAX, Some((1, 15))), (3000, None), (0, None)] {
+        let mut cluster = Cluster::without_forwarding();
+        let member = cluster.get_member_key(1);
+        for elapsed_ms in (0..30_000).step_by(INTERVAL_MS as usize) {
+            if elapsed_ms == answer_duration_ms {
+                cluster.cut_links.extend([(1, member), (2, member)]);
+            }
+            let leader = &mut cluster.gateways[0];
+            if elapsed_ms == 5000 {
+                leader.submit_request("group-0", "a", NO_DEADLINE);
+            }
+            while let Some((coordinator, dispatch)) = leader.dispatches.pop_front() {
+                let message = CoordinatorToGateway::Blocked {
+                    request_id: dispatch.request_id,
+                    offline_mask: 0b11_1111,
+                    declined_mask: 0,
+                    silent_mask: 0,
+                    declines: Vec::new(),
+                    decline_reasons: Vec::new(),
+                };
+                leader.send_as_coordinator(coordinator, message);
+            }
+            cluster.run(INTERVAL_MS);
+        }
+        assert_eq!(
+            cluster.get_successor_and_seconds(),
+            expected,
+            "the member answers for {answer_duration_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn inherited_case_moves_the_leadership_even_if_members_have_answered_an_earlier_leader() {
+    for accusers in [0..0, 1..7] {
+        let mut cluster = Cluster::new();
+        let member = cluster.get_member_key(1);
+        let leader = &mut cluster.gateways[0];
+        let round = create_round(leader, b"m", 0);
+        let proof = round.create_invalid_proof(0);
+        submit_transcript(leader, &round, &proof);
+        send_accusations(leader, &round, &proof, accusers.clone());
+        cluster.run(200);
+        // The new term has no links to the followers.
+        cluster.gateways[0].change_leader();
+        cluster.disconnect_at_leader(member);
+        cluster.run(15_000);
+        let successor = cluster.get_successor_and_seconds();
+        assert_eq!(successor, Some((1, 11)), "accusers {accusers:?}");
+    }
+}
+
+#[test]
+fn successive_transfers_skip_no_follower() {
+    for (node_indexes, expected) in [([0, 1, 2], 1), ([1, 0, 2], 2), ([2, 1, 0], 0)] {
+        let mut cluster = Cluster::with_isolated_leader();
+        cluster.node_indexes = node_indexes;
+        for key in [cluster.keys[1], cluster.keys[2]] {
+            cluster.disconnect_at_leader(key);
+        }
+        cluster.run(2000);
+        assert_eq!(cluster.get_successor_and_seconds(), Some((expected, 1)));
+    }
 }
