@@ -1,6 +1,7 @@
 """Invalid arguments are refused before any connection, with a message that names them."""
 
 import os
+import struct
 
 import pytest
 import trustme
@@ -65,5 +66,17 @@ def test_only_a_mounted_key_file_may_be_readable_by_its_group(tmp_path, mode, ex
     key_file.touch()
     os.chown(key_file, -1, os.getegid())
     key_file.chmod(mode)
+    with pytest.raises(ValueError, match=f"(: |mode ){expected_message}"):
+        read_requester_key(key_file)
+
+
+@pytest.mark.parametrize(("user_offset", "expected_message"), [(0, "JSONDecodeError"), (1, "640")])
+def test_acl_of_a_key_file_may_name_only_this_user(tmp_path, user_offset, expected_message):
+    key_file = tmp_path / "key"
+    key_file.touch()
+    user = os.geteuid() + user_offset
+    entries = [(0x01, 6), (0x02, 4), (0x04, 0), (0x10, 4), (0x20, 0)]
+    acl = b"".join(struct.pack("<HHI", tag, permissions, user) for tag, permissions in entries)
+    os.setxattr(key_file, "system.posix_acl_access", struct.pack("<I", 2) + acl)
     with pytest.raises(ValueError, match=f"(: |mode ){expected_message}"):
         read_requester_key(key_file)

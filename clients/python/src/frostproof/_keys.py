@@ -2,6 +2,8 @@
 
 import json
 import os
+import struct
+import sys
 from dataclasses import dataclass
 from os import PathLike
 from pathlib import Path
@@ -44,11 +46,26 @@ def _is_private(status: os.stat_result) -> bool:
     return is_mounted and status.st_gid in [os.getegid(), *os.getgroups()]
 
 
+def _has_private_acl(path: Path) -> bool:
+    """Return whether an ACL admits only the owner and this user, as `LoadCredential=` sets it."""
+    if sys.platform != "linux":
+        return False
+    try:
+        acl = os.getxattr(path, "system.posix_acl_access")
+    except OSError:
+        return False
+    owner_tag, user_tag, mask_tag = 0x01, 0x02, 0x10
+    return all(
+        tag in (owner_tag, mask_tag) or (tag, user) == (user_tag, os.geteuid()) or not permissions
+        for tag, permissions, user in struct.iter_unpack("<HHI", acl[4:])
+    )
+
+
 def read_requester_key(path: str | PathLike[str]) -> Ed25519PrivateKey:
     """Read a frostproof key file. Like the nodes, refuse one that other users can access."""
     path = Path(path)
     status = path.stat()
-    if not _is_private(status):
+    if not _is_private(status) and not _has_private_acl(path):
         raise ValueError(f"key file {path} has mode {status.st_mode & 0o777:o}, expected 600")
     try:
         document = json.loads(path.read_bytes())
