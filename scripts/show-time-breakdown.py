@@ -38,6 +38,7 @@ class Attempt:
     member_count: int
     share_times_ms: list[int] = field(default_factory=list)
     behaviors: set[str] = field(default_factory=set)
+    signers: set[str] = field(default_factory=set)
 
 
 @dataclass
@@ -67,18 +68,31 @@ def read_attempts(directory: Path) -> dict[str, list[Attempt]]:
     for record in read_records(directory.glob("records/attempts/*.jsonl")):
         by_round[record["round_id"]] = attempt = Attempt(record["unix_ms"], len(record["members"]))
         by_request[record["request_id"]].append(attempt)
-    round_trip_ms = int(
-        json.loads((directory / "report.json").read_text())["scenario"]["round_trip_ms"]
-    )
+    report = json.loads((directory / "report.json").read_text())
+    round_trip_ms = int(report["scenario"]["round_trip_ms"])
     for path in directory.glob("records/signer-*.jsonl"):
         # The lab applies the whole round trip to what two of three signers send.
         delay_ms = round_trip_ms if int(path.stem.removeprefix("signer-")) % 3 else 0
         for record in read_records([path]):
             if record["round_id"] in by_round:
                 by_round[record["round_id"]].share_times_ms.append(record["unix_ms"] + delay_ms)
+                by_round[record["round_id"]].signers.add(path.stem)
     for record in read_records(directory.glob("records/injections/*.jsonl")):
         if record["round_id"] in by_round:
             by_round[record["round_id"]].behaviors.add(record["behavior"])
+    pauses_ms: dict[str, list[tuple[int, float]]] = defaultdict(list)
+    for item in report["faults"]:
+        if item["fault"]["action"] == "pause":
+            end_ms = item["unix_ms"] + 1000 * (item["fault"].get("duration_s") or math.inf)
+            pauses_ms[item["fault"]["node"]].append((item["unix_ms"], end_ms))
+    for attempt in by_round.values():
+        # A pause also holds a share that is recorded, and still waits for the lab's delay.
+        if any(
+            start_ms <= attempt.start_ms + round_trip_ms and attempt.start_ms <= end_ms
+            for signer in attempt.signers
+            for start_ms, end_ms in pauses_ms[signer]
+        ):
+            attempt.behaviors.add("a pause")
     return by_request
 
 
