@@ -78,3 +78,12 @@ The followers lost it after 50 ms, and its successor did the same.
 One run had a further cause. With three of five gateways left, one link was silent for just over 50 ms. The leader announced that it had no majority, and both followers campaigned, although the link was back.
 Neither could win, since the leader had appended more. It then waited 245 ms, because two ballots had doubled its backoff twice. Now such a leader claims to lead for 500 ms more, and the ballots of one term count once.
 `bare_majority_keeps_its_leader_through_a_short_gap_but_not_a_lasting_one` covers that. The three changes were measured together; the paced runs logged no such gap, so their gain is the window's.
+
+## The former leader's links
+
+A later profile, on a shared Zen 5, showed a second burst 0.3 s after a cut had healed: every signer opened a new link to the former leader. That took about 2 s of CPU time, and 2 cores of that gateway for half a second.
+It had closed its links after 3 s without a leader, for the sake of [a restored cluster](old-incarnation-joins-restored-cluster.md), and the signers learned of that only at the return.
+
+The 3 s now start with the first message that it gets from a signer or coordinator. The old leader of a restored cluster hears the coordinators at once, and one that is only cut off hears nobody until it also finds its successor.
+If it still hears the nodes of its own region, it closes all links as before. Closing only the links that it hears would need a timer for each, since a return first delivers what the signers sent before they noticed the cut.
+The effect on the wait was not measured apart: the machines were too noisy.

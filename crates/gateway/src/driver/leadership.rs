@@ -3,7 +3,6 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use frostproof_distribution::Publisher;
-use frostproof_flow::MAX_ELECTION_TIME;
 use frostproof_node::{Actions, EncodedMessage, LinkTable, PeerEvent, get_unix_ms};
 use frostproof_protocol::{
     GatewayEntry, Manifest, PublicKey, SigningKey,
@@ -23,6 +22,7 @@ use tokio::{
 };
 
 use super::{
+    announced_term::AnnouncedTerm,
     clock_queries::ClockResponder,
     documents::DocumentSender,
     gateway_links::{GatewayLinks, select_gateway_events},
@@ -65,9 +65,7 @@ pub(super) struct LeaderDriver<H> {
     gateway: Gateway,
     store_events: UnboundedReceiver<StoreEvent>,
     term: Option<Term>,
-    /// Connected nodes may still follow a term of this gateway.
-    has_announced_term: bool,
-    leaderless_since: Option<Instant>,
+    announced_term: AnnouncedTerm,
     view_publisher: ViewPublisher,
     clock_responder: ClockResponder,
 }
@@ -126,8 +124,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             gateway,
             store_events,
             term: None,
-            has_announced_term: false,
-            leaderless_since: None,
+            announced_term: AnnouncedTerm::default(),
             clock_responder: ClockResponder::default(),
         }
     }
@@ -220,8 +217,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
 
     /// A leader that only lost contact with the majority keeps its term, in case contact resumes.
     fn handle_status(&mut self, status: &Status) {
-        self.leaderless_since = (status.leader_index.is_none())
-            .then(|| self.leaderless_since.unwrap_or_else(Instant::now));
+        (self.announced_term).set_has_leader(status.leader_index.is_some());
         if self
             .term
             .as_ref()
@@ -230,7 +226,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
             self.restart_standby();
         }
         if let Some(number) = status.leading_term.filter(|_| self.term.is_none()) {
-            self.has_announced_term = true;
+            self.announced_term.record_announcement();
             self.drain_store_events();
             let now = self.inputs.get_now();
             self.gateway.start_term(now, number);
@@ -238,14 +234,8 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
         }
     }
 
-    /// A node ignores lower terms, such as a restored cluster's, until its link to this gateway ends.
-    /// After a restore, the old cluster's leader never learns of a successor.
     fn withdraw_announced_term(&mut self) {
-        if self
-            .leaderless_since
-            .is_some_and(|since| since.elapsed() >= MAX_ELECTION_TIME)
-            && std::mem::take(&mut self.has_announced_term)
-        {
+        if (self.announced_term).poll_withdrawal(self.inputs.get_now().monotonic) {
             tracing::warn!(
                 "this former leader has no majority; closing the links of signers and coordinators"
             );
@@ -361,7 +351,9 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                         && (self.inputs.replica.get_status().get_leader_name())
                             .and_then(|name| Some(find_gateway(&manifest.borrow(), name)?.key))
                             == Some(key);
-                    self.has_announced_term |= is_leader;
+                    if is_leader {
+                        self.announced_term.record_announcement();
+                    }
                     self.gateway.handle_leader_message(key, is_leader, message);
                 }
             }
@@ -437,6 +429,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
     }
 
     fn handle_frame(&mut self, now: Now, peer: PublicKey, frame: &[u8]) {
+        self.announced_term.record_node_message(now.monotonic);
         let is_coordinator = self
             .inputs
             .manifest

@@ -1,5 +1,6 @@
 //! The gateway process: starts the store, the replica, the links and the HTTP API.
 
+mod announced_term;
 mod backup;
 mod clock_queries;
 mod documents;
