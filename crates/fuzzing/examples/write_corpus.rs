@@ -2,7 +2,7 @@
 
 use std::{fs, io, path::Path};
 
-use frostproof_fuzzing::{attestations, bundles, frames, manifests, signer};
+use frostproof_fuzzing::{attestations, bundles, frames, id_tokens, manifests, signer};
 
 fn main() -> io::Result<()> {
     let corpus_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fuzz/corpus");
@@ -10,6 +10,7 @@ fn main() -> io::Result<()> {
         ("attestations", attestations::create_seed_inputs()),
         ("bundles", bundles::create_seed_inputs()),
         ("frames", frames::create_seed_inputs()),
+        ("id_tokens", id_tokens::create_seed_inputs()),
         ("manifests", manifests::create_seed_inputs()),
         ("signer", signer::create_seed_inputs()),
     ] {

@@ -7,5 +7,6 @@ pub mod attestations;
 pub mod bundles;
 mod deployment;
 pub mod frames;
+pub mod id_tokens;
 pub mod manifests;
 pub mod signer;

@@ -2,7 +2,7 @@
 
 use std::panic;
 
-use frostproof_fuzzing::{attestations, bundles, frames, manifests, signer};
+use frostproof_fuzzing::{attestations, bundles, frames, id_tokens, manifests, signer};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 fn check_seed<T>(seed: u64, input: &[u8], check_input: fn(&[u8]) -> T) -> T {
@@ -61,6 +61,11 @@ fn mutated_attestations_change_no_subject_or_predicate_type() {
         &attestations::create_seed_inputs(),
         attestations::check_input,
     );
+}
+
+#[test]
+fn mutated_id_tokens_keep_their_properties() {
+    check_mutations(&id_tokens::create_seed_inputs(), id_tokens::check_input);
 }
 
 #[test]
