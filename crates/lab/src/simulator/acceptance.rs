@@ -61,7 +61,7 @@ impl Simulation {
         };
         let submission = Submission::new(
             vec![Ok(request)],
-            (token, None),
+            (token, self.job.clone()),
             &manifest,
             &api.reader,
             &api.authorizer,

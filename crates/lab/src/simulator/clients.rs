@@ -9,8 +9,8 @@ use frostproof_api::{
     acceptance::{Answer, CallSize},
 };
 use frostproof_protocol::{
-    Authorization, Canonical, Group, Priority, RequestId, RequesterSignature, Signed, Statement,
-    get_public_key,
+    Authorization, Canonical, Group, JobAuthorization, Priority, RequestId, RequesterSignature,
+    Signed, Statement, get_public_key,
 };
 use frostproof_store::{
     Command, Outcome, RefusalCode, RequestHeader, RequestResult, derive_request_id,
@@ -272,7 +272,14 @@ impl Simulation {
         let requester_key = &self.deployment.client_key;
         let signature = RequesterSignature {
             requester_key: get_public_key(requester_key),
-            signature: Signed::sign(authorization, requester_key).signature,
+            signature: match self.job {
+                Some(_) => {
+                    let body =
+                        JobAuthorization::new(&group.descriptor, authorization.statement_hash);
+                    Signed::sign(body, requester_key).signature
+                }
+                None => Signed::sign(authorization, requester_key).signature,
+            },
         };
         (statement, signature)
     }

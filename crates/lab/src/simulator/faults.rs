@@ -97,7 +97,13 @@ impl Simulation {
             }
             // A coordinator reads no wall clock.
             8 if self.nodes[node].role != Role::Coordinator => {
-                let offset = draw_duration(&mut self.rng, 100..MAX_CLOCK_OFFSET_MS);
+                // A member judges a job's token by its clock, so a larger error would make it faulty.
+                let max_offset_ms = if self.job.is_some() {
+                    86_400_000
+                } else {
+                    MAX_CLOCK_OFFSET_MS
+                };
+                let offset = draw_duration(&mut self.rng, 100..max_offset_ms);
                 self.nodes[node].clock_offset_ms =
                     offset.as_millis() as i64 * choose_item(&mut self.rng, &[-1, 1]);
                 "clock jump"

@@ -17,6 +17,7 @@ mod node;
 mod objections;
 mod partitions;
 mod plan;
+mod publisher;
 mod resources;
 mod revocations;
 mod rollbacks;

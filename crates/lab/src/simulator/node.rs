@@ -16,7 +16,6 @@ use frostproof_protocol::{
     Name, PublicKey, Role, RoundHeader, Signed, SigningKey, get_public_key,
     wire::{RoundOutcome, SignerToCoordinator, decode_message, encode_message},
 };
-use frostproof_provision::approvals::Approvals;
 use frostproof_signer::{self as signer, Incoming, Keyring, Outgoing, Signer, SignerOptions, Time};
 use frostproof_store::Store;
 use frostproof_transport::{LinkVersion, TcpConnector};
@@ -65,6 +64,7 @@ pub(super) enum NodeEvent {
     /// With the number of the last batch that the sync covers.
     AuditLogSynced(u64),
     SignerJobFinished(Box<signer::JobResult>),
+    IssuerAnswered(String, Result<frostproof_oidc::KeySet, String>),
     /// With the term that started the verification.
     Verified(u64, gateway::Verdict),
     ApplyLog,
@@ -294,6 +294,11 @@ impl Simulation {
                     signer.handle_job_result(time, *result);
                 }
             }
+            NodeEvent::IssuerAnswered(issuer, result) => {
+                if let Process::Signer(signer) = &mut node.process {
+                    signer.handle_issuer_keys(time, &issuer, result);
+                }
+            }
             NodeEvent::AuditLogSynced(batch_number) => node.finish_audit_sync(time, batch_number),
             NodeEvent::Verified(number, verdict) => node.process.update_replica(|replica| {
                 if replica.term == Some(number) {
@@ -444,6 +449,9 @@ impl Simulation {
     }
 
     fn perform_signer_output(&mut self, index: NodeIndex, output: signer::Output) {
+        if let signer::Output::FetchIssuerKeys(issuer) = output {
+            return self.fetch_issuer_keys(index, issuer);
+        }
         if let signer::Output::RunJob(job) = output {
             let delay = draw_delay(&mut self.rng, self.plan.max_job_delay);
             return self.schedule_node_event(
@@ -570,7 +578,7 @@ impl Simulation {
         let node = &self.nodes[index];
         let shares = &self.deployment.shares[node.role_index];
         let operator_key = frostproof_protocol::get_public_key(&node.signing_key);
-        let approvals = Approvals::approve_all(&self.manifest, &operator_key);
+        let approvals = self.create_approvals(&operator_key);
         let keyring = Keyring::new(
             self.manifest.clone(),
             node.signing_key.clone(),

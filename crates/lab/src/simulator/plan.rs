@@ -30,6 +30,7 @@ pub(super) struct Plan {
     pub rate_limit: Option<RateLimit>,
     /// Whether delays follow from distance, CPU and bandwidth, in place of `max_link_delay`.
     pub has_resource_limits: bool,
+    pub is_client_a_job: bool,
     pub request_count: usize,
     pub fault_count: usize,
     /// Whether proposals trigger further faults, which then fall between two protocol steps.
@@ -78,6 +79,7 @@ impl Plan {
                 .expect("no item is 0"),
             rate_limit: None,
             has_resource_limits: false,
+            is_client_a_job: false,
             request_count: rng.random_range(1..=if is_busy { 80 } else { 8 }),
             fault_count: choose_item(
                 rng,
@@ -116,6 +118,7 @@ impl Plan {
             nonce_lifetime_seconds: limits.nonce_lifetime_seconds,
             rate_limit: None,
             has_resource_limits: true,
+            is_client_a_job: false,
             request_count: 0,
             fault_count: 0,
             has_triggered_faults: false,

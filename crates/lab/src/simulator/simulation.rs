@@ -10,6 +10,7 @@ use std::{
 
 use frostproof_dealer::Deployment;
 use frostproof_protocol::Manifest;
+use frostproof_store::JobRecord;
 use rand::{SeedableRng, rngs::StdRng};
 
 use super::{
@@ -22,6 +23,7 @@ use super::{
     network::Network,
     node::{Node, NodeEvent, NodeIndex, create_nodes},
     plan::Plan,
+    publisher::replace_client_by_job,
     revocations::PERMANENT_TOKEN,
     running_time::TimeMonitor,
 };
@@ -54,6 +56,8 @@ pub(super) struct Simulation {
     pub plan: Plan,
     pub deployment: Deployment,
     pub manifest: Arc<Manifest>,
+    /// Set if the client is a CI job.
+    pub job: Option<Arc<JobRecord>>,
     pub behaviors: Vec<BehaviorEntry>,
     pub conditions: Conditions,
     pub rng: StdRng,
@@ -84,7 +88,10 @@ pub(super) fn to_unix_ms(time: Duration) -> u64 {
 impl Simulation {
     pub fn new(seed: u64, is_traced: bool) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
-        let plan = Plan::draw(&mut rng);
+        let plan = Plan {
+            is_client_a_job: seed % 8 == 3,
+            ..Plan::draw(&mut rng)
+        };
         Self::from_plan(plan, rng, is_traced, |rng, plan, manifest| {
             draw_behaviors(rng, plan, manifest.get_document())
         })
@@ -97,11 +104,16 @@ impl Simulation {
         is_traced: bool,
         draw_behaviors: impl FnOnce(&mut StdRng, &Plan, &Manifest) -> Vec<BehaviorEntry>,
     ) -> Self {
-        let deployment = Deployment::generate(&plan.dealer).expect("the plan's topology is valid");
+        let mut deployment =
+            Deployment::generate(&plan.dealer).expect("the plan's topology is valid");
+        let job = plan
+            .is_client_a_job
+            .then(|| replace_client_by_job(&mut deployment));
         let manifest = Arc::new(deployment.to_manifest());
         let behaviors = draw_behaviors(&mut rng, &plan, &manifest);
         let mut simulation = Self {
             manifest,
+            job,
             conditions: Conditions {
                 case_delivery_ms: plan.get_delivery_bound_ms(),
                 ..Conditions::from_behaviors(&behaviors)

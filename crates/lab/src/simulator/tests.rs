@@ -41,6 +41,7 @@ fn quick_seeds_pass_and_reach_rare_branches() {
         "commit: tick, Unchanged",
         "decline: BannedCoordinator",
         "decline: ExcludedMember",
+        "decline: IssuerUnavailable",
         "decline: UnknownCommitment",
         "fault: lasting partition",
         "fault: suspension, Gateway",
