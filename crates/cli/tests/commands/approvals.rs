@@ -168,3 +168,60 @@ fn raw_format_needs_approval() {
         "+ Sign in the format raw: any bytes",
     );
 }
+
+#[test]
+fn publisher_needs_the_approval_of_its_rule() {
+    let (mut shell, server) = (
+        Shell::start(),
+        frostproof_oidc::fixture::IssuerServer::start(),
+    );
+    let mut supervisor = create_cluster(&mut shell, &[Format::Dsse]);
+    start_all_nodes(&mut supervisor);
+    let issuer = server.get_issuer().url;
+    let output = shell.run(&format!("frostproof publishers add --name ci --all-groups --issuer {issuer} --claim repository_id=74"));
+    let requester = RequesterEntry {
+        name: "left-pad-ci".parse().unwrap(),
+        key: output.split_whitespace().last().unwrap().parse().unwrap(),
+        retired: false,
+        former_gateway: None,
+    };
+    edit_manifests(&supervisor, 2, |document| {
+        document.requesters.push(requester.clone().into());
+        document.groups[0].requesters = vec![requester.name.clone()];
+    });
+    reload_nodes(&mut supervisor, 2);
+    shell.run("frostproof publishers list --json > publishers.json");
+    shell.run(r#"sed 's/"74"/"75"/' publishers.json > altered.json"#);
+    let deployment_id = read_manifest(&supervisor.get_cluster().manifest)
+        .unwrap()
+        .get_document()
+        .deployment_id
+        .clone();
+    for (name, value) in server.list_github_variables() {
+        shell.run(&format!("export {name}='{value}'"));
+    }
+    shell.run(&format!(
+        "echo text > file; FROSTPROOF_TOKEN= FROSTPROOF_DEPLOYMENT={deployment_id} frostproof sign --group group-0 file &"
+    ));
+    assert_only_declines(&supervisor);
+
+    let mut approve_all = |file: &str| {
+        shell.run(&format!(
+            "for node in cluster/nodes/signer-*; do frostproof manifest approve --config $node/config.toml --yes --publishers {file}; done"
+        ))
+    };
+    assert!(!approve_all("altered.json").contains("repository_id"));
+    assert_eq!(
+        approve_all("publishers.json")
+            .matches(r#""repository_id" = "74""#)
+            .count(),
+        15
+    );
+    assert_eq!(
+        approve_all("publishers.json")
+            .matches("already approved")
+            .count(),
+        15
+    );
+    shell.run("wait $! && frostproof verify --group group-0 file");
+}

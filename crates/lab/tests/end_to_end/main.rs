@@ -7,6 +7,7 @@ mod faults;
 mod isolation;
 mod large_payloads;
 mod operations;
+mod publishers;
 mod releases;
 mod resource_limits;
 mod scheduled_faults;

@@ -13,7 +13,7 @@ mod monitoring;
 mod procedures;
 mod proxy;
 mod proxy_rules;
-mod registry;
+pub mod registry;
 mod rollbacks;
 mod stalls;
 
