@@ -69,7 +69,7 @@ def measure_waits(cluster: Any, job_variables: list[str], count: int) -> dict[st
     connection = HTTPConnection(urlsplit(cluster["gateway_urls"][0]).netloc)
     old_job = JobIdentity(deployment_id, *job_variables)
     waits_ms = defaultdict(list)
-    for index in range(WARM_UP_COUNT + count):
+    for _ in range(WARM_UP_COUNT + count):
         new_jobs = [JobIdentity(deployment_id, *job_variables) for _ in range(2)]
         for kind, group, job in [
             ("bearer token", "group-0", None),
