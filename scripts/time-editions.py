@@ -15,6 +15,7 @@ import time
 import urllib.request
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -137,7 +138,8 @@ class Cluster:
 
     def read_usage(self, name: str) -> dict[str, float]:
         directory = Path(f"/proc/{self.processes[name].pid}")
-        status = dict(line.split(":", 1) for line in (directory / "status").read_text().splitlines())
+        lines = (directory / "status").read_text().splitlines()
+        status = dict(line.split(":", 1) for line in lines)
         times = (directory / "stat").read_text().rsplit(")", 1)[1].split()[11:13]
         return {
             "cpu_s": sum(map(int, times)) / os.sysconf("SC_CLK_TCK"),
@@ -177,11 +179,20 @@ class Cluster:
             waits_ms.append((time.monotonic() - started_at) * 1000)
 
 
-def time_starts(cluster: Cluster) -> None:
-    for role in ["gateway", "coordinator", "signer"]:
-        names = cluster.list_names(role)
-        ready_s = measure_seconds(lambda names=names: cluster.start_nodes(names))  # type: ignore[misc]
-        print_result(f"start of all {role}s", ready_s=ready_s, **cluster.read_usage(names[-1]))
+def time_first_starts(cluster: Cluster) -> None:
+    """One node of each role validates all groups, and the others start with its cache."""
+    gateways = cluster.list_names("gateway")
+    ready_s = measure_seconds(partial(cluster.start_nodes, gateways))
+    print_result("first start of all gateways", ready_s=ready_s, **cluster.read_usage(gateways[-1]))
+    for role in ["coordinator", "signer"]:
+        first, *others = cluster.list_names(role)
+        ready_s = measure_seconds(partial(cluster.start_nodes, [first]))
+        print_result(f"first start of a {role}", ready_s=ready_s, **cluster.read_usage(first))
+        source = Path(cluster.nodes[first]["data_dir"])
+        for name in others:
+            for path in [*source.glob("*.snapshot"), *source.glob("edition.changes")]:
+                os.link(path, Path(cluster.nodes[name]["data_dir"]) / path.name)
+        cluster.start_nodes(others)
 
 
 def time_restarts(cluster: Cluster) -> None:
@@ -189,7 +200,7 @@ def time_restarts(cluster: Cluster) -> None:
         name = cluster.list_names(role)[-1]
         print_result(f"running {role}", **cluster.read_usage(name))
         cluster.stop_nodes([name])
-        ready_s = measure_seconds(lambda name=name: cluster.start_nodes([name]))  # type: ignore[misc]
+        ready_s = measure_seconds(partial(cluster.start_nodes, [name]))
         print_result(f"restart of a {role}", ready_s=ready_s, **cluster.read_usage(name))
 
 
@@ -198,7 +209,7 @@ def time_calls(cluster: Cluster) -> None:
         url = cluster.urls[0] + path
         times_ms = []
         for _ in range(7):
-            times_ms.append(1000 * measure_seconds(lambda url=url: cluster.fetch_url(url)))  # type: ignore[misc]
+            times_ms.append(1000 * measure_seconds(partial(cluster.fetch_url, url)))
             time.sleep(0.2)
         print_result(path, median_ms=statistics.median(times_ms), max_ms=max(times_ms))
 
@@ -273,11 +284,15 @@ def main() -> None:
     parser.add_argument("--whole", action="store_true", help="build without --incremental")
     arguments = parser.parse_args()
     arguments.bin_dir, arguments.dir = arguments.bin_dir.resolve(), arguments.dir.resolve()
-    if not arguments.dir.exists():
+    is_new = not arguments.dir.exists()
+    if is_new:
         create_cluster(arguments)
     cluster = Cluster(arguments)
     try:
-        time_starts(cluster)
+        if is_new:
+            time_first_starts(cluster)
+        else:
+            cluster.start_nodes(list(cluster.nodes))
         cluster.run_command("sign", "--group", "group-0", arguments.dir / "cluster.json")
         time_calls(cluster)
         try:
