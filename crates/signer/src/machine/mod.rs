@@ -19,6 +19,7 @@ mod jobs;
 mod link;
 mod nonce_pool;
 mod observer;
+mod offered_nonces;
 mod owner_queue;
 mod proof_checks;
 mod rate_limiter;

@@ -4,7 +4,7 @@
 //! restored from a memory snapshot therefore cannot offer an old nonce on a new link. That includes the nonces that a
 //! job is deriving: only the pool that ordered them accepts them, and only until it drops its nonces.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{mem, sync::Arc, time::Duration};
 
 use frostproof_frost::{Nonce, NonceGenerator, NonceRandomness};
 use frostproof_protocol::{
@@ -13,7 +13,7 @@ use frostproof_protocol::{
 };
 use rand::{CryptoRng, RngExt};
 
-use super::grace_nonces::GraceNonces;
+use super::{grace_nonces::GraceNonces, offered_nonces::OfferedNonces};
 use crate::Limits;
 
 /// Replacements are generated this many at a time, and share one field inversion.
@@ -66,8 +66,6 @@ impl NonceOrder {
 struct PooledNonce {
     nonce: Nonce,
     expires_at: Duration,
-    /// Orders the offers of one pool.
-    offer_number: u64,
 }
 
 impl NonceSource {
@@ -93,9 +91,7 @@ pub(super) struct NoncePool {
     id: Option<u64>,
     /// The nonces that jobs are deriving.
     ordered_count: usize,
-    offered: BTreeMap<WireCommitment, PooledNonce>,
-    /// The keys of `offered`, by offer number.
-    offer_order: BTreeMap<u64, WireCommitment>,
+    offered: OfferedNonces,
     /// Not offered yet. A reply takes its replacement from here and does not wait for arithmetic.
     reserve: Vec<PooledNonce>,
     /// No nonce of `offered` or `reserve` expires earlier.
@@ -112,7 +108,6 @@ pub(super) struct NoncePool {
     fill_at: Option<Duration>,
     /// The next offer is a step that leaves the pool incomplete.
     needs_fill_step: bool,
-    offer_count: u64,
     must_replace_pool: bool,
     has_offered: bool,
     is_closed: bool,
@@ -226,14 +221,15 @@ impl NoncePool {
     }
 
     pub fn contains(&self, commitment: &WireCommitment) -> bool {
-        self.offered.contains_key(commitment)
+        self.offered.contains(commitment)
             || self.replaced.contains(commitment)
             || self.evicted.contains(commitment)
     }
 
     /// N2: removes the nonce with both points of `commitment`.
     pub fn take_nonce(&mut self, commitment: &WireCommitment) -> Option<Nonce> {
-        self.remove_offer(commitment)
+        self.offered
+            .take_nonce(commitment)
             .or_else(|| self.replaced.take_nonce(commitment))
             .or_else(|| self.evicted.take_nonce(commitment))
     }
@@ -292,14 +288,13 @@ impl NoncePool {
             self.needs_fill_step = missing_count > FILL_STEP_SIZE;
         }
         if self.expiry_check_at.is_some_and(|at| at <= now) {
-            let nonces = self.offered.values().chain(&self.reserve);
-            self.expiry_check_at = nonces.map(|entry| entry.expires_at).min();
+            let reserve_times = self.reserve.iter().map(|entry| entry.expires_at);
+            self.expiry_check_at = self.offered.iter_expiry_times().chain(reserve_times).min();
             if let Some(expired_at) = self.expiry_check_at.filter(|at| *at <= now) {
                 let (mut replaced, evicted) =
                     (mem::take(&mut self.replaced), mem::take(&mut self.evicted));
-                self.offer_order.clear();
-                for (commitment, entry) in mem::take(&mut self.offered) {
-                    replaced.insert_nonce(expired_at, commitment, entry.nonce);
+                for nonce in mem::take(&mut self.offered).into_nonces() {
+                    replaced.insert_nonce(expired_at, nonce.get_commitment(), nonce);
                 }
                 self.drop_nonces(source);
                 (self.replaced, self.evicted) = (replaced, evicted);
@@ -341,35 +336,26 @@ impl NoncePool {
         let expires_at = derived.expires_at;
         self.ordered_count -= derived.nonces.len();
         self.expiry_check_at = self.expiry_check_at.into_iter().chain([expires_at]).min();
-        Some(derived.nonces.into_iter().map(move |nonce| PooledNonce {
-            nonce,
-            expires_at,
-            offer_number: 0,
-        }))
+        Some(
+            derived
+                .nonces
+                .into_iter()
+                .map(move |nonce| PooledNonce { nonce, expires_at }),
+        )
     }
 
     /// A full pool evicts its oldest nonce. Coordinators use commitments in order, so that one is
     /// most likely lost, and keeping it would starve the link.
-    fn offer(&mut self, now: Duration, mut entry: PooledNonce) -> WireCommitment {
+    fn offer(&mut self, now: Duration, entry: PooledNonce) -> WireCommitment {
         if self.offered.len() >= MAX_POOL_SIZE
-            && let Some((_, &oldest)) = self.offer_order.first_key_value()
-            && let Some(nonce) = self.remove_offer(&oldest)
+            && let Some(nonce) = self.offered.take_oldest_nonce()
         {
-            self.evicted.insert_nonce(now, oldest, nonce);
+            self.evicted
+                .insert_nonce(now, nonce.get_commitment(), nonce);
             self.evicted.keep_newest_nonces(MAX_POOL_SIZE);
         }
-        entry.offer_number = self.offer_count;
-        self.offer_count += 1;
         let commitment = entry.nonce.get_commitment();
-        self.offer_order.insert(entry.offer_number, commitment);
-        self.offered.insert(commitment, entry);
-        debug_assert_eq!(self.offered.len(), self.offer_order.len());
+        self.offered.insert_nonce(entry.nonce, entry.expires_at);
         commitment
-    }
-
-    fn remove_offer(&mut self, commitment: &WireCommitment) -> Option<Nonce> {
-        let entry = self.offered.remove(commitment)?;
-        self.offer_order.remove(&entry.offer_number);
-        Some(entry.nonce)
     }
 }
