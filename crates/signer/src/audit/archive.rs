@@ -19,6 +19,8 @@ use super::{
 
 /// Most of a record is hashes and signatures, which no higher level shortens.
 const COMPRESSION_LEVEL: i32 = 1;
+/// A record repeats only the text of its neighbors, so a longer window would only take memory.
+const WINDOW_LOG: u32 = 16;
 
 /// Compresses and indexes the segments before `open_index`. One call may run at a time.
 pub(crate) fn archive_segments(directory: &Path, open_index: u64) -> io::Result<()> {
@@ -51,6 +53,7 @@ fn compress_segment(directory: &Path, index: u64) -> io::Result<SegmentKeys> {
     replace_file_with(&archive_path, Access::Secret, |archive| {
         let mut encoder = zstd::Encoder::new(archive, COMPRESSION_LEVEL)?;
         encoder.include_checksum(true)?;
+        encoder.window_log(WINDOW_LOG)?;
         io::copy(&mut open_segment_file(&path)?, &mut encoder)?;
         encoder.finish().map(drop)
     })?;

@@ -111,10 +111,14 @@ impl StatementSummary {
         is_incomplete(&self.digests, self.digest_count.unwrap_or(0))
     }
 
-    pub(crate) fn truncate_list(texts: &[String]) -> Vec<String> {
-        (texts.iter().take(MAX_NAME_COUNT))
-            .map(|text| text[..text.floor_char_boundary(MAX_NAME_BYTES)].to_owned())
-            .collect()
+    pub(crate) fn truncate_list(mut texts: Vec<String>) -> Vec<String> {
+        texts.truncate(MAX_NAME_COUNT);
+        texts.shrink_to(MAX_NAME_COUNT);
+        for text in &mut texts {
+            text.truncate(text.floor_char_boundary(MAX_NAME_BYTES));
+            text.shrink_to(MAX_NAME_BYTES);
+        }
+        texts
     }
 }
 

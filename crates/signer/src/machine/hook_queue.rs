@@ -45,7 +45,7 @@ pub(super) enum HookEvent {
         query: Box<PolicyQuery>,
         preempted_id: Option<u64>,
     },
-    TimedOut(RoundBatch),
+    TimedOut(Box<RoundBatch>),
 }
 
 pub(super) struct HookQueue {
@@ -113,7 +113,7 @@ impl HookQueue {
         let needs_preemption = !has_slot(owner);
         let key = batch.statement.get_key();
         if arrived_at + timeout <= now {
-            return Some(HookEvent::TimedOut(batch));
+            return Some(HookEvent::TimedOut(Box::new(batch)));
         }
         let preempted_id = needs_preemption.then(|| self.preempt_query(now, owner));
         let query = Box::new(create_query(&batch));

@@ -13,7 +13,7 @@ const RELEASE_QUANTUM_ROUND_COUNT: usize = 32;
 /// No live round waits for a worker's quantum of backfill, so it can be longer.
 const BACKFILL_QUANTUM_ROUND_COUNT: usize = 128;
 /// The state machine's thread does a fifth of the work of backfill, so further jobs would only take memory.
-const MAX_BACKFILL_JOB_COUNT: usize = 5;
+pub const MAX_BACKFILL_JOB_COUNT: usize = 4;
 /// Without workers, a round waits for a quantum of other rounds before each of its stages.
 const NO_WORKER_QUANTUM_ROUND_COUNT: usize = 8;
 

@@ -46,7 +46,6 @@ use frostproof_protocol::{
 };
 use rand::CryptoRng;
 
-pub(crate) use self::headers::{MAX_HEADER_COUNT, MIN_HEADER_COUNT};
 use self::{
     audit_buffer::AuditBuffer,
     audit_quota::AuditQuota,
@@ -70,6 +69,10 @@ pub use self::{
     header_blocks::{SpillStore, StoredBytes},
     jobs::{Job, JobResult},
     stored_bundles::BundleOperation,
+};
+pub(crate) use self::{
+    headers::{MAX_HEADER_COUNT, MIN_HEADER_COUNT},
+    jobs::MAX_BACKFILL_JOB_COUNT,
 };
 use crate::{
     Actions, Cause, Hooks, Incoming, Keyring, Limits, Metrics, Outgoing, Policy, PolicyQuery,

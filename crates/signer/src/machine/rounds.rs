@@ -2,7 +2,7 @@
 //!
 //! A batch that has waited for the policy hook or the rate limit passes all checks again.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
 use frostproof_formats::Subjects;
 use frostproof_protocol::{
@@ -31,7 +31,7 @@ impl Signer {
                 PolicyVerdict::Allow => self.approve_batch(batch),
                 PolicyVerdict::Deny => {
                     if let Some(batch) = self.check_batch(batch) {
-                        self.decline_by_policy(&batch, PolicyReason::DeniedByHook, hook_duration);
+                        self.decline_by_policy(batch, PolicyReason::DeniedByHook, hook_duration);
                     }
                 }
                 PolicyVerdict::Unavailable => {
@@ -76,7 +76,7 @@ impl Signer {
             format,
             &statement.subjects.names,
         ) {
-            return self.decline_by_policy(&batch, reason, Duration::ZERO);
+            return self.decline_by_policy(batch, reason, Duration::ZERO);
         }
         if self.policy.hook.is_some() && !self.hook_queue.is_allowed(&statement.get_key()) {
             self.hook_queue.push_batch(now, batch);
@@ -87,8 +87,8 @@ impl Signer {
             None => Admission::Admitted(batch),
         };
         match admission {
-            Admission::Admitted(batch) => {
-                let audit_batch_number = self.record_statement(&batch, None);
+            Admission::Admitted(mut batch) => {
+                let audit_batch_number = self.record_statement(&mut batch, None);
                 self.share_queue.push_batch(batch, audit_batch_number);
             }
             Admission::Queued => {}
@@ -168,11 +168,11 @@ impl Signer {
 
     fn decline_by_policy(
         &mut self,
-        batch: &RoundBatch,
+        mut batch: RoundBatch,
         reason: PolicyReason,
         hook_duration: Duration,
     ) {
-        self.record_statement(batch, Some(reason));
+        self.record_statement(&mut batch, Some(reason));
         let decline = self.keyring.sign_object(PolicyDecline {
             descriptor_hash: batch.owner.group,
             statement_hash: batch.statement.statement_hash,
@@ -196,24 +196,24 @@ impl Signer {
         }
     }
 
-    /// Returns the number of the audit batch that holds the record.
+    /// Returns the number of the audit batch that holds the record, which takes the batch's subjects.
     fn record_statement(
         &mut self,
-        batch: &RoundBatch,
+        batch: &mut RoundBatch,
         decline_reason: Option<PolicyReason>,
     ) -> u64 {
+        let Subjects { names, digests } = mem::take(&mut batch.statement.subjects);
         let (statement, request) = (&batch.statement, &batch.rounds[0].request);
-        let Subjects { names, digests } = &statement.subjects;
         let is_sshsig = request.statement.get_format() == Format::Sshsig;
         let summary = StatementSummary {
             group: statement.group.get_id().clone(),
             format: request.statement.get_format(),
             statement_hash: statement.statement_hash,
-            names: StatementSummary::truncate_list(names),
             name_count: names.len(),
+            names: StatementSummary::truncate_list(names),
             digest: digests.first().filter(|_| is_sshsig).cloned(),
-            digests: StatementSummary::truncate_list(digests),
             digest_count: Some(digests.len()),
+            digests: StatementSummary::truncate_list(digests),
             requester: statement.requester.clone(),
             authorization: request.authorization,
             job: statement.job.as_ref().map(|job| job.summary.clone()),

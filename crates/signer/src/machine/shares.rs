@@ -6,8 +6,8 @@
 use std::{collections::VecDeque, mem, sync::Arc};
 
 use frostproof_protocol::{
-    PublicKey, ShareEnvelope, Signed,
-    wire::{DeclineReason, RoundOutcome, SignerToCoordinator, TrafficClass},
+    CommitmentPackage, Group, Hash, PublicKey, RoundHeader, ShareEnvelope, Signed,
+    wire::{DeclineReason, RoundOutcome, SignRequest, SignerToCoordinator, TrafficClass},
 };
 
 use super::{
@@ -16,24 +16,55 @@ use super::{
     jobs::{Placement, Stage},
     link::CoordinatorLink,
     nonce_pool::NonceOrder,
-    verification::{AuthorizedStatement, RoundBatch, VerifiedRound},
+    verification::{RoundBatch, VerifiedRound},
 };
 use crate::{Cause, Outgoing, SignedRound};
 
-struct ApprovedRound {
-    statement: Arc<AuthorizedStatement>,
-    round: VerifiedRound,
+struct Approval {
+    group: Arc<Group>,
+    statement_hash: Hash,
     class: TrafficClass,
-    /// The audit batch that holds the record of `statement`.
+    /// The audit batch that holds the record of the statement.
     audit_batch_number: u64,
 }
 
-impl ApprovedRound {
+impl Approval {
     /// Beside a burst, the coordinator has only a few commitments for all other groups. Backfill is
     /// no burst, since it does not end soon.
     fn can_defer_replacement(&self, link: &CoordinatorLink) -> bool {
-        self.class != TrafficClass::Backfill
-            && link.has_only_rounds_of(&self.round.request.descriptor_hash)
+        self.class != TrafficClass::Backfill && link.has_only_rounds_of(&self.group.descriptor_hash)
+    }
+}
+
+struct ApprovedRound {
+    approval: Approval,
+    round: VerifiedRound,
+}
+
+/// What the reply needs of a round whose nonce is consumed. The thread that signed has freed the rest.
+struct ConsumedRound {
+    approval: Approval,
+    request: SignRequest,
+    package: CommitmentPackage,
+    header: Signed<RoundHeader>,
+    commitment_index: usize,
+}
+
+impl From<ApprovedRound> for ConsumedRound {
+    fn from(ApprovedRound { approval, round }: ApprovedRound) -> Self {
+        Self {
+            approval,
+            request: round.request,
+            package: round.package,
+            header: round.header,
+            commitment_index: round.commitment_index,
+        }
+    }
+}
+
+impl ConsumedRound {
+    fn get_coordinator(&self) -> PublicKey {
+        self.request.round_id.coordinator_key
     }
 }
 
@@ -42,7 +73,7 @@ pub(super) struct ShareQueue {
     /// By class.
     approved_rounds: [VecDeque<ApprovedRound>; TrafficClass::ALL.len()],
     /// Shares that wait for the audit log.
-    held_shares: Vec<(ApprovedRound, Signed<ShareEnvelope>)>,
+    held_shares: Vec<(ConsumedRound, Signed<ShareEnvelope>)>,
 }
 
 impl ShareQueue {
@@ -52,20 +83,22 @@ impl ShareQueue {
 
     pub fn push_batch(&mut self, batch: RoundBatch, audit_batch_number: u64) {
         let rounds = batch.rounds.into_iter().map(|round| ApprovedRound {
-            statement: batch.statement.clone(),
+            approval: Approval {
+                group: batch.statement.group.clone(),
+                statement_hash: batch.statement.statement_hash,
+                class: batch.class,
+                audit_batch_number,
+            },
             round,
-            class: batch.class,
-            audit_batch_number,
         });
         self.approved_rounds[batch.class as usize].extend(rounds);
     }
 
     pub fn remove_coordinator(&mut self, coordinator: &PublicKey) {
-        let is_kept = |approved: &ApprovedRound| approved.round.get_coordinator() != *coordinator;
         for rounds in &mut self.approved_rounds {
-            rounds.retain(is_kept);
+            rounds.retain(|approved| approved.round.get_coordinator() != *coordinator);
         }
-        self.held_shares.retain(|(approved, _)| is_kept(approved));
+        (self.held_shares).retain(|(round, _)| round.get_coordinator() != *coordinator);
     }
 }
 
@@ -147,6 +180,7 @@ impl Signer {
             let replacements = (orders.into_iter())
                 .map(|(peer, order)| (peer, order.derive_nonces()))
                 .collect::<Vec<_>>();
+            let rounds = Vec::from_iter(rounds.into_iter().map(ConsumedRound::from));
             (rounds, envelopes, replacements)
         };
         self.run_stage(
@@ -160,10 +194,9 @@ impl Signer {
                 }
                 assert_eq!(rounds.len(), envelopes.len());
                 signer.metrics.self_checks.inc_by(rounds.len() as u64);
-                for (approved, result) in rounds.into_iter().zip(envelopes) {
-                    if signer.has_link_since(&approved.round.get_coordinator(), started_link_count)
-                    {
-                        signer.hold_share(approved, result);
+                for (round, result) in rounds.into_iter().zip(envelopes) {
+                    if signer.has_link_since(&round.get_coordinator(), started_link_count) {
+                        signer.hold_share(round, result);
                     }
                 }
                 signer.release_shares();
@@ -181,7 +214,7 @@ impl Signer {
                 continue;
             };
             let mut count = 1 + own_rounds.count();
-            if first.can_defer_replacement(link) {
+            if first.approval.can_defer_replacement(link) {
                 count = count
                     .saturating_sub(link.pool.count_deferrable_replacements(&self.nonce_source));
             }
@@ -194,51 +227,50 @@ impl Signer {
 
     fn hold_share(
         &mut self,
-        approved: ApprovedRound,
+        round: ConsumedRound,
         result: Result<Signed<ShareEnvelope>, frostproof_frost::Error>,
     ) {
         match result {
-            Ok(envelope) => self.share_queue.held_shares.push((approved, envelope)),
+            Ok(envelope) => self.share_queue.held_shares.push((round, envelope)),
             Err(error) => {
-                let group = approved.statement.group.get_id();
+                let group = round.approval.group.get_id();
                 tracing::error!(%group, %error, "withholding a share; the key share in memory or the hardware may be faulty");
-                self.send_reply(approved, Err(DeclineReason::SelfCheckFailed));
+                self.send_reply(&round, Err(DeclineReason::SelfCheckFailed));
             }
         }
     }
 
     fn release_shares(&mut self) {
         let synced_batch_number = self.audit_buffer.get_synced_batch_number();
-        let is_durable =
-            |approved: &ApprovedRound| approved.audit_batch_number <= synced_batch_number;
-        let has_failed = !self.is_audit_log_available;
         let mut shares = mem::take(&mut self.share_queue.held_shares);
-        for (approved, envelope) in
-            shares.extract_if(.., |(approved, _)| has_failed || is_durable(approved))
-        {
-            let envelope = is_durable(&approved).then_some(envelope);
-            self.send_reply(approved, envelope.ok_or(DeclineReason::AuditLogUnavailable));
-        }
+        shares.retain(|(round, envelope)| {
+            if round.approval.audit_batch_number <= synced_batch_number {
+                self.send_reply(round, Ok(*envelope));
+            } else if self.is_audit_log_available {
+                return true;
+            } else {
+                self.send_reply(round, Err(DeclineReason::AuditLogUnavailable));
+            }
+            false
+        });
         self.share_queue.held_shares = shares;
     }
 
-    /// Replies to a round whose nonce is consumed.
     fn send_reply(
         &mut self,
-        approved: ApprovedRound,
+        round: &ConsumedRound,
         result: Result<Signed<ShareEnvelope>, DeclineReason>,
     ) {
-        let (statement, round) = (&approved.statement, &approved.round);
-        let (peer, now) = (round.get_coordinator(), self.now.monotonic);
+        let (approval, peer, now) = (&round.approval, round.get_coordinator(), self.now.monotonic);
         let link = (self.links.get_mut(&peer)).expect("rounds end with their link");
         link.release_request(&round.request);
         let replacement = if result.is_err() {
             link.pool.create_replacement(now, &mut self.nonce_source)
-        } else if approved.can_defer_replacement(link)
+        } else if approval.can_defer_replacement(link)
             && link.pool.defer_replacement(&self.nonce_source)
         {
             None
-        } else if approved.class == TrafficClass::Single && self.workers.is_idle() {
+        } else if approval.class == TrafficClass::Single && self.workers.is_idle() {
             link.pool.create_replacement(now, &mut self.nonce_source)
         } else {
             link.pool.take_replacement(now)
@@ -247,8 +279,8 @@ impl Signer {
             Ok(envelope) => {
                 self.metrics.shares.inc();
                 let signed_round = SignedRound {
-                    group: &statement.group,
-                    statement_hash: statement.statement_hash,
+                    group: &approval.group,
+                    statement_hash: approval.statement_hash,
                     package: &round.package,
                     header: &round.header,
                     commitment: &round.package.commitments[round.commitment_index],

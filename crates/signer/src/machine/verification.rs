@@ -66,7 +66,7 @@ pub(super) struct RoundBatch {
     pub owner: Owner,
     /// Set by the scheduler.
     pub class: TrafficClass,
-    pub statement: Arc<AuthorizedStatement>,
+    pub statement: AuthorizedStatement,
     pub rounds: Vec<VerifiedRound>,
 }
 
@@ -201,7 +201,7 @@ fn finish_message<'a>(
         .map(|statement| RoundBatch {
             owner,
             class: TrafficClass::Single,
-            statement: Arc::new(AuthorizedStatement {
+            statement: AuthorizedStatement {
                 group: statement.membership.group.clone(),
                 statement_hash: statement.statement_hash,
                 authorization_hash: Authorization {
@@ -213,7 +213,7 @@ fn finish_message<'a>(
                 requester: statement.requester_name.clone(),
                 requester_key: rounds[0].request.authorization.requester_key,
                 subjects: get_subjects(&rounds[0].request.statement),
-            }),
+            },
             rounds,
         });
     Verification {
