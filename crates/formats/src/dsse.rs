@@ -1,5 +1,7 @@
 //! The Dead Simple Signing Envelope, version 1.
 
+use std::io::{self, Write};
+
 use base64::{
     Engine, alphabet,
     engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig},
@@ -53,12 +55,25 @@ pub fn build_dsse_envelope(
 
 /// Returns the pre-authentication encoding, which is the signed message.
 pub(crate) fn encode_message(payload_type: &str, payload: &[u8]) -> Vec<u8> {
-    let prefix = format!(
-        "DSSEv1 {} {payload_type} {} ",
-        payload_type.len(),
-        payload.len()
-    );
-    [prefix.as_bytes(), payload].concat()
+    let [mut type_digits, mut payload_digits] = [[0; 20]; 2];
+    [
+        b"DSSEv1 ",
+        format_decimal(payload_type.len(), &mut type_digits),
+        b" ",
+        payload_type.as_bytes(),
+        b" ",
+        format_decimal(payload.len(), &mut payload_digits),
+        b" ",
+        payload,
+    ]
+    .concat()
+}
+
+fn format_decimal(value: usize, buffer: &mut [u8; 20]) -> &[u8] {
+    let mut cursor = io::Cursor::new(&mut buffer[..]);
+    write!(cursor, "{value}").expect("a length has at most 20 digits");
+    let length = cursor.position() as usize;
+    &buffer[..length]
 }
 
 /// The envelope is protobuf's JSON, in which null is a field's default.

@@ -6,6 +6,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use sha2::{Digest, Sha256};
 
+/// Has no branch and no table, so the compiler uses vector instructions.
+fn encode_hex<'a, const N: usize>(bytes: &[u8; N], digits: &'a mut [[u8; 2]; N]) -> &'a str {
+    for (pair, byte) in digits.iter_mut().zip(bytes) {
+        *pair =
+            [byte >> 4, byte & 15].map(|digit| digit + if digit < 10 { b'0' } else { b'a' - 10 });
+    }
+    str::from_utf8(digits.as_flattened()).expect("hex digits are ASCII")
+}
+
 macro_rules! define_bytes_type {
     ($(#[$documentation:meta])* $name:ident, $length:literal) => {
         $(#[$documentation])*
@@ -14,9 +23,7 @@ macro_rules! define_bytes_type {
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                let mut digits = [0; 2 * $length];
-                hex::encode_to_slice(self.0, &mut digits).map_err(|_| fmt::Error)?;
-                formatter.write_str(str::from_utf8(&digits).map_err(|_| fmt::Error)?)
+                formatter.write_str(encode_hex(&self.0, &mut [[0; 2]; $length]))
             }
         }
 
@@ -39,7 +46,7 @@ macro_rules! define_bytes_type {
 
         impl Serialize for $name {
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                serializer.collect_str(self)
+                serializer.serialize_str(encode_hex(&self.0, &mut [[0; 2]; $length]))
             }
         }
 

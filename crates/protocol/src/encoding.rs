@@ -1,6 +1,9 @@
 //! The canonical encoding: a versioned domain tag, a zero byte, then the Borsh fields.
 
-use std::io::{self, Write};
+use std::{
+    io::{self, Write},
+    mem,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
@@ -41,9 +44,14 @@ pub trait Canonical: BorshSerialize + BorshDeserialize {
 
     /// Returns the SHA-256 digest of the canonical encoding.
     fn compute_hash(&self) -> Hash {
-        let mut writer = HashWriter(Sha256::new());
+        let mut writer = HashWriter {
+            hasher: Sha256::new(),
+            buffer: [0; _],
+            length: 0,
+        };
         write_canonical(self, &mut writer);
-        Hash(writer.0.finalize().into())
+        let hasher = writer.hasher.chain_update(&writer.buffer[..writer.length]);
+        Hash(hasher.finalize().into())
     }
 }
 
@@ -55,12 +63,37 @@ fn write_canonical<T: Canonical>(value: &T, writer: &mut impl Write) {
         .expect("an in-memory writer does not fail, and no field reaches 4 GiB");
 }
 
-struct HashWriter(Sha256);
+/// Most fields are shorter than a block, and the hasher is twice as fast on many blocks at once.
+struct HashWriter {
+    hasher: Sha256,
+    buffer: [u8; 1024],
+    length: usize,
+}
+
+impl HashWriter {
+    #[inline(never)]
+    fn hash_buffer_and(&mut self, bytes: &[u8]) {
+        self.hasher
+            .update(&self.buffer[..mem::take(&mut self.length)]);
+        self.hasher.update(bytes);
+    }
+}
 
 impl Write for HashWriter {
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        match self.buffer.get_mut(self.length..self.length + bytes.len()) {
+            Some(destination) => {
+                destination.copy_from_slice(bytes);
+                self.length += bytes.len();
+            }
+            None => self.hash_buffer_and(bytes),
+        }
+        Ok(())
+    }
+
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.update(bytes);
-        Ok(bytes.len())
+        self.write_all(bytes).map(|()| bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -1,11 +1,13 @@
 //! Between a coordinator and a signer.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{DeclineQuery, DeclineStatus, RoundBatch, SignBatch};
 use crate::{
-    Hash, MemberIndex, PolicyDecline, RequestId, RequesterSignature, RoundId, ScalarBytes,
-    ShareEnvelope, Signature, Signed, Statement,
+    Hash, MAX_MEMBER_COUNT, MemberIndex, PolicyDecline, RequestId, RequesterSignature, RoundId,
+    ScalarBytes, ShareEnvelope, Signature, Signed, Statement,
 };
 
 /// The hiding and the binding commitment, each divided by the cofactor.
@@ -47,6 +49,7 @@ pub struct SignRequest {
     pub statement: Statement,
     pub authorization: RequesterSignature,
     /// Exactly t entries, in ascending member index.
+    #[borsh(deserialize_with = "read_commitments")]
     pub commitments: Vec<(MemberIndex, WireCommitment)>,
     pub challenge: ScalarBytes,
     pub header_signature: Signature,
@@ -54,6 +57,19 @@ pub struct SignRequest {
     /// first saves the most. Only a [`RoundBatch`] carries them.
     #[borsh(skip)]
     pub hints: Vec<[u8; 32]>,
+}
+
+/// Like Borsh's own decoder, but with one read for each entry.
+fn read_commitments(reader: &mut impl io::Read) -> io::Result<Vec<(MemberIndex, WireCommitment)>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    let mut commitments = Vec::with_capacity(count.min(MAX_MEMBER_COUNT));
+    for _ in 0..count {
+        let mut bytes = [0; size_of::<(MemberIndex, WireCommitment)>()];
+        reader.read_exact(&mut bytes)?;
+        let (points, _) = bytes[1..].as_chunks();
+        commitments.push((bytes[0], [points[0], points[1]]));
+    }
+    Ok(commitments)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
