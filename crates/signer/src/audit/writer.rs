@@ -32,6 +32,8 @@ pub(super) const MAX_SEGMENT_BYTES: u64 = 16 << 20;
 const RECORDS_PER_WRITE: usize = 64;
 const MIN_PREALLOCATED_BYTES: u64 = 64 << 10;
 const MAX_PREALLOCATED_BYTES: u64 = 1 << 20;
+/// Records wait for these writes. Shorter ones take twice as long in all, and longer ones gain nothing.
+const MAX_PADDING_WRITE_BYTES: u64 = 256 << 10;
 
 pub(crate) struct LogWriter {
     directory: PathBuf,
@@ -177,7 +179,8 @@ impl LogWriter {
     }
 
     fn write_padding(&mut self, start: &Cursor, end_offset: u64) -> io::Result<()> {
-        let padding = vec![PADDING; MIN_PREALLOCATED_BYTES as usize];
+        let byte_count = (end_offset.saturating_sub(start.offset)).min(MAX_PADDING_WRITE_BYTES);
+        let padding = vec![PADDING; byte_count as usize];
         let mut cursor = start.clone();
         while cursor.offset < end_offset {
             let length = padding.len().min((end_offset - cursor.offset) as usize);
