@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use super::heap;
-use crate::{Job, JobResult};
+use crate::{Job, JobResult, machine::MAX_BACKFILL_JOB_COUNT};
 
 /// Each thread has a heap, so a pool that outlasted its release would add the next one's peak to them.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -43,8 +43,12 @@ impl WorkerPools {
     pub fn spawn_job(&mut self, job: Job) -> JoinHandle<JobResult> {
         let class = job.get_class();
         let runtime = self.runtimes[class as usize].get_or_insert_with(|| {
-            create_pool(class, self.max_thread_count)
-                .expect("a runtime without I/O needs no resources")
+            // A thread that has just finished a job is not idle yet, so the pool would outgrow the jobs.
+            let max_thread_count = match class {
+                TrafficClass::Backfill => self.max_thread_count.min(MAX_BACKFILL_JOB_COUNT),
+                _ => self.max_thread_count,
+            };
+            create_pool(class, max_thread_count).expect("a runtime without I/O needs no resources")
         });
         heap::retain_free_pages();
         runtime.spawn_blocking(|| job.run())
