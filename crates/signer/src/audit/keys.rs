@@ -67,13 +67,20 @@ struct KeyFields<'a> {
 }
 
 impl KeyFields<'_> {
-    fn iter_keys(&self) -> impl Iterator<Item = Key<'_>> {
+    /// Omits the event, the group and the requester if `previous` has them, and stores them there.
+    fn iter_new_keys(&self, previous: &mut [String; 3]) -> impl Iterator<Item = Key<'_>> {
+        let fields = [Some(self.event), self.group, self.requester];
+        let [event, group, requester] = std::array::from_fn(|index| {
+            let text = fields[index].filter(|text| text.is_empty() || *text != previous[index])?;
+            text.clone_into(&mut previous[index]);
+            Some(text)
+        });
         let has_incomplete_list = is_incomplete(&self.names, self.name_count)
             || is_incomplete(&self.digests, self.digest_count);
         let keys = [
-            Some(Key::Event(self.event)),
-            self.group.map(Key::Group),
-            self.requester.map(Key::Requester),
+            event.map(Key::Event),
+            group.map(Key::Group),
+            requester.map(Key::Requester),
             self.request_id.map(Key::RequestId),
             self.statement_hash.map(Key::StatementHash),
             self.digest.map(Key::Subject),
@@ -103,12 +110,13 @@ impl SegmentKeys {
         let mut reader = open_segment_file(path)?;
         let mut scanner = SegmentScanner::new(&mut reader);
         let (mut fingerprints, mut times) = (Vec::new(), [u64::MAX, 0]);
-        let mut is_intact = true;
+        let (mut is_intact, mut previous_fields) = (true, Default::default());
         while let Some(json) = scanner.read_record()? {
             match serde_json::from_str::<KeyFields>(json) {
                 Ok(fields) => {
                     times = [times[0].min(fields.unix_ms), times[1].max(fields.unix_ms)];
-                    fingerprints.extend(fields.iter_keys().map(Key::compute_fingerprint));
+                    let keys = fields.iter_new_keys(&mut previous_fields);
+                    fingerprints.extend(keys.map(Key::compute_fingerprint));
                 }
                 Err(_) => is_intact = false,
             }

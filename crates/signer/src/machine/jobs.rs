@@ -12,8 +12,9 @@ pub(super) const SINGLE_QUANTUM_ROUND_COUNT: usize = 16;
 const RELEASE_QUANTUM_ROUND_COUNT: usize = 32;
 /// No live round waits for a worker's quantum of backfill, so it can be longer.
 const BACKFILL_QUANTUM_ROUND_COUNT: usize = 128;
-/// The state machine's thread does a fifth of the work of backfill, so further jobs would only take memory.
-pub const MAX_BACKFILL_JOB_COUNT: usize = 4;
+/// The heap of each job's thread takes 2.6 MB, and this many sign 15,000 to 40,000 shares a second
+/// (`journal/signer-memory.md`).
+pub const MAX_BACKFILL_JOB_COUNT: usize = 3;
 /// Without workers, a round waits for a quantum of other rounds before each of its stages.
 const NO_WORKER_QUANTUM_ROUND_COUNT: usize = 8;
 
