@@ -219,7 +219,7 @@ def time_addition(cluster: Cluster, is_incremental: bool) -> None:
     serial = 1 + len(list(registry.glob("edition-*")))
     group_id, edition = f"added-{serial}", registry / f"edition-{serial}"
     packages = [Path(cluster.nodes[name]["config"]).parent / group_id for name in cluster.members]
-    dkg = [cluster.bin_directory / "simulate_dkg", group_id, "10", *packages]
+    dkg: list[str | Path] = [cluster.bin_directory / "simulate_dkg", group_id, "10", *packages]
     subprocess.run(dkg, check=True, stdout=subprocess.DEVNULL)
     import_s = measure_seconds(
         lambda: cluster.run_for_members(lambda _: ["keys", "import", group_id, "--online"])
