@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use frostproof::cluster::{Cluster, Node, NodeRole};
 
-use crate::regions::{REGION_COUNT, locate_nodes, parse_node_index};
+use crate::regions::{REGION_COUNT, is_near_signer, locate_nodes, parse_node_index};
 
 /// Gateways and coordinators are dealt to the zones in index order.
 const ZONE_COUNT: usize = 3;
@@ -38,6 +38,7 @@ pub fn select_nodes(cluster: &Cluster, selector: &str, leader: &str) -> Result<V
         _ if let Some(regions) = &regions => regions.get(node.name.as_str()) == region.as_ref(),
         "leader" => node.name == leader,
         "follower" => Some(&node.name) == follower,
+        "near-signers" => node.role == NodeRole::Signer && is_near_signer(&node.name),
         // Gateways are counted from the leader, so that its zone is always one of the largest.
         "leader-zone" => get_registry_index(node).is_some_and(|index| {
             match node.role {

@@ -42,6 +42,7 @@ pub const NAMED_SCENARIOS: &[(&str, &str)] = include_scenarios![
     "zone-failover",
     "slow-machine",
     "rolling-restart",
+    "mass-restart",
     "intermittent-members",
     "hub-cheater",
     "hub-forger",
