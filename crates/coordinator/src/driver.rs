@@ -139,6 +139,10 @@ async fn serve(
     };
     let mut timer = std::pin::pin!(tokio::time::sleep_until(driver.started_at));
     loop {
+        let stop_deadline = driver.machine.get_coordinator().get_stop_deadline();
+        if stop_deadline.is_some_and(|deadline| deadline <= driver.get_time()) {
+            return Ok(());
+        }
         tokio::select! {
             Some(results) = job_results.recv() => {
                 driver.machine.handle_job_results(driver.get_time(), results);
@@ -152,7 +156,9 @@ async fn serve(
                 listener.close_unauthorized_links();
                 driver.machine.handle_manifest(driver.get_time(), manifest);
             }
-            () = &mut shutdown => return Ok(()),
+            () = &mut shutdown, if stop_deadline.is_none() => {
+                driver.machine.handle_shutdown(driver.get_time());
+            }
         }
         // All that has arrived meanwhile shares one write per link. It also precedes the timeouts,
         // so that a reply that has already arrived does not count as late.

@@ -49,6 +49,11 @@ impl<H: Hooks<Coordinator>> HookedCoordinator<H> {
         self.forward_messages(now);
     }
 
+    pub fn handle_shutdown(&mut self, now: Duration) {
+        self.coordinator.handle_shutdown(now);
+        self.forward_messages(now);
+    }
+
     pub fn handle_job_results(&mut self, now: Duration, results: Vec<JobResult>) {
         self.coordinator.handle_job_results(now, results);
         self.forward_messages(now);

@@ -1,6 +1,7 @@
-//! A coordinator that has just started takes no requests while its signers are still connecting.
+//! A coordinator that has just started asks for no requests while its signers are still connecting.
 //!
-//! It could only report them as blocked, and the leader would then back off from their groups.
+//! It gets some if no other works. It reports none of those as blocked, since the leader would then
+//! back off from their groups.
 
 use std::time::Duration;
 
@@ -16,27 +17,35 @@ const GROUP_SAMPLE_SIZE: usize = 1024;
 #[derive(Default)]
 pub struct WarmUp {
     is_over: bool,
+    /// Unlike `is_over`, it is also set while no signer has come for long.
+    is_warm: bool,
     /// Only a new maximum counts, so a signer that keeps reconnecting delays nothing.
     max_ready_count: u32,
     last_signer_at: Duration,
 }
 
 impl WarmUp {
+    pub fn is_warm(&self) -> bool {
+        self.is_warm
+    }
+
     /// Call it with each heartbeat. The fewer groups lack members, the shorter is the pause in new
     /// signers that ends the warm-up.
-    pub fn check_is_over(&mut self, now: Duration, manifest: &Manifest, signers: &Signers) -> bool {
-        if !self.is_over && signers.get_ready_count() == 0 {
-            // An operator may start the first signer only once the coordinator is ready.
-            return now >= MAX_QUIET_TIME;
+    pub fn update_state(&mut self, now: Duration, manifest: &Manifest, signers: &Signers) {
+        if self.is_over {
+            return;
         }
-        if !self.is_over {
+        if signers.get_ready_count() == 0 {
+            // An operator may start the first signer only once the coordinator is ready.
+            self.is_warm = now >= MAX_QUIET_TIME;
+        } else {
             if signers.get_ready_count() > self.max_ready_count {
                 (self.max_ready_count, self.last_signer_at) = (signers.get_ready_count(), now);
             }
             let quiet_time = MAX_QUIET_TIME.mul_f32(estimate_blocked_fraction(manifest, signers));
             self.is_over = now >= self.last_signer_at + quiet_time;
+            self.is_warm = self.is_over;
         }
-        self.is_over
     }
 }
 

@@ -328,7 +328,7 @@ impl Gateway {
             }
             CoordinatorToGateway::Unable { request_id } => {
                 self.dispatcher
-                    .handle_blocked(context, index, request_id, u64::MAX)
+                    .handle_blocked(context, index, request_id, 0, u64::MAX)
             }
             CoordinatorToGateway::Blocked {
                 request_id,
@@ -344,9 +344,13 @@ impl Gateway {
                     self.dispatcher
                         .record_declined_requester(context, request_id);
                 }
-                let mask = offline_mask | declined_mask;
-                self.dispatcher
-                    .handle_blocked(context, index, request_id, mask);
+                self.dispatcher.handle_blocked(
+                    context,
+                    index,
+                    request_id,
+                    offline_mask,
+                    declined_mask,
+                );
             }
             CoordinatorToGateway::Transcript(transcript) => {
                 self.blame.submit_transcript(context, sender, *transcript)

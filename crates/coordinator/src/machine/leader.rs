@@ -151,13 +151,29 @@ impl Coordinator {
             metrics,
             ..
         } = self;
-        if self.gateway_watch.take_overdue_ping(now) {
+        self.warm_up.update_state(now, &self.manifest, signers);
+        let is_warm = self.warm_up.is_warm();
+        // The pings of new links are recent, and their handshakes delay the gateways' pings.
+        if self.gateway_watch.take_overdue_ping(now) && is_warm {
             tracing::info!("a gateway's ping is overdue; pinging all signers");
             signers.ping_all(now);
         }
-        let is_warm = self.warm_up.check_is_over(now, &self.manifest, signers);
-        let is_working = signers.check_reachability(now) && is_warm && !self.identity.is_banned;
+        // Thousands may become ready at once, and each pass visits all requests.
+        let ready_indices = signers.take_newly_ready();
+        if !ready_indices.is_empty() {
+            requests.enqueue_blocked(|group_index| {
+                (self.groups[group_index].iter_members())
+                    .any(|(_, signer_index)| ready_indices.contains(&signer_index))
+            });
+        }
+        let is_working = signers.check_reachability(now)
+            && is_warm
+            && !self.identity.is_banned
+            && self.stop_deadline.is_none();
         gateways.send_status(now, signers.get_ready_count() * u32::from(is_working));
+        if let Some(deadline) = self.stop_deadline.as_mut().filter(|_| requests.len() == 0) {
+            *deadline = gateways.get_next_status_time().min(*deadline);
+        }
         if gateways.is_handover_expired(now) {
             requests.clear();
         }

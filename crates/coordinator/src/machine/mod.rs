@@ -32,7 +32,7 @@ use crate::{
     packages::Packages,
     requests::Requests,
     retry_budget::RetryBudget,
-    signers::Signers,
+    signers::{MAX_MEASURED_TIMEOUT, Signers},
     warm_up::WarmUp,
 };
 
@@ -54,6 +54,7 @@ pub struct Coordinator {
     rng: StdRng,
 
     warm_up: WarmUp,
+    stop_deadline: Option<Duration>,
     gateways: Gateways,
     gateway_watch: GatewayWatch,
     signers: Signers,
@@ -96,6 +97,7 @@ impl Coordinator {
             rng: StdRng::from_rng(rng),
             gateways: Gateways::new(config.get_credit()),
             warm_up: WarmUp::default(),
+            stop_deadline: None,
             gateway_watch: GatewayWatch::default(),
             groups: Groups::default(),
             requests: Requests::new(config.get_credit()),
@@ -169,6 +171,17 @@ impl Coordinator {
             Input::Gateway(key, message) => self.handle_gateway_message(now, key, message),
         }
         self.start_blame_work(now);
+    }
+
+    /// Reports no signers from now on, so the leader moves its requests while they still run here.
+    pub fn handle_shutdown(&mut self, now: Duration) {
+        self.stop_deadline = Some(now + MAX_MEASURED_TIMEOUT);
+        self.send_status(now);
+    }
+
+    /// Returns when the process may end after [`Self::handle_shutdown`]: once its last result has left.
+    pub fn get_stop_deadline(&self) -> Option<Duration> {
+        self.stop_deadline
     }
 
     pub fn handle_job_results(

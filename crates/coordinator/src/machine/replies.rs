@@ -37,16 +37,7 @@ impl Coordinator {
                 replaces_pool,
             } => {
                 let size_bytes = size_of_val(&commitments[..]);
-                if self
-                    .signers
-                    .handle_offer(now, signer_index, commitments, replaces_pool)
-                {
-                    self.requests.enqueue_blocked(|group_index| {
-                        self.groups[group_index]
-                            .iter_members()
-                            .any(|entry| entry.1 == signer_index)
-                    });
-                }
+                (self.signers).handle_offer(now, signer_index, commitments, replaces_pool);
                 Some(size_bytes)
             }
             SignerToCoordinator::Reply {

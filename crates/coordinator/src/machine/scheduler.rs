@@ -591,7 +591,8 @@ impl Coordinator {
     }
 
     fn report_blocked_request(&mut self, serial: u64, usable_mask: u64) {
-        if self.is_declined_by_policy(serial, 0)
+        if !self.warm_up.is_warm()
+            || self.is_declined_by_policy(serial, 0)
             || std::mem::replace(
                 &mut self.requests[serial].since_dispatch.has_reported_blocked,
                 true,

@@ -11,7 +11,7 @@ mod state;
 mod waiters;
 
 use std::{
-    collections::{BTreeSet, HashMap, VecDeque},
+    collections::{BTreeSet, HashMap, HashSet, VecDeque},
     ops::{Index, IndexMut},
     time::Duration,
 };
@@ -62,6 +62,7 @@ pub struct Signers {
     signers: Vec<Signer>,
     indices: HashMap<PublicKey, usize>,
     ready_count: u32,
+    newly_ready_indices: HashSet<usize>,
     /// By class, since a signer serves the classes in order. Pongs count for `Single`.
     queueing_delays: [QueueingDelay; 3],
     last_large_share_at: Duration,
@@ -97,6 +98,7 @@ impl Signers {
             signers: Vec::new(),
             indices: HashMap::new(),
             ready_count: 0,
+            newly_ready_indices: HashSet::new(),
             queueing_delays: Default::default(),
             last_large_share_at: Duration::ZERO,
             reachability: Reachability::default(),
@@ -248,14 +250,18 @@ impl Signers {
         }
     }
 
-    /// Returns whether the signer has just become ready.
+    /// Returns the indices of the signers that have become ready since the last call.
+    pub fn take_newly_ready(&mut self) -> HashSet<usize> {
+        std::mem::take(&mut self.newly_ready_indices)
+    }
+
     pub fn handle_offer(
         &mut self,
         now: Duration,
         index: usize,
         commitments: Vec<WireCommitment>,
         replaces_pool: bool,
-    ) -> bool {
+    ) {
         let link = self[index].get_link_mut();
         let is_new = !std::mem::replace(&mut link.is_ready, true);
         if replaces_pool {
@@ -267,7 +273,7 @@ impl Signers {
             self.refill_pool(now, index, 0);
         }
         self.offer_capacity(index);
-        is_new
+        self.newly_ready_indices.extend(is_new.then_some(index));
     }
 
     /// Requests commitments if the signer's pool is too small for `needed_count` more packages.

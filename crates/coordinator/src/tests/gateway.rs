@@ -448,3 +448,39 @@ fn idle_coordinator_avoids_the_signers_of_a_degraded_region_until_they_recover()
     network.sign_request();
     assert_eq!(network.list_attempts()[3].1 & 0b111, 0b111);
 }
+
+#[test]
+fn new_process_reports_no_request_as_blocked_while_its_signers_connect() {
+    let mut network = Network::new(create_single_set_config());
+    network.deliver_input(0, Input::Connected(network.get_gateway_key(0)));
+    network.broadcast_from_gateway(GatewayToCoordinator::Leader { term: 1 });
+    network.submit_requests(0, 1);
+    for signer_index in 0..10 {
+        network.run_for(ms(150));
+        network.connect_signer(signer_index);
+    }
+    network.run_for(ms(110));
+    assert_eq!(network.signed_count, 1);
+    assert_eq!(network.get_metrics().unable_requests.get(), 0);
+}
+
+#[test]
+fn stopping_process_reports_no_signers_and_finishes_its_requests_within_a_second() {
+    for (behavior, expected_count, expected_ms) in
+        [(Behavior::Honest, 1, 120), (Behavior::Silent, 0, 1000)]
+    {
+        let mut network = Network::new(create_single_set_config());
+        network.start();
+        network.set_behavior(0..15, behavior);
+        network.submit_requests(0, 1);
+        let stopped_at = network.now;
+        network.coordinators[0].handle_shutdown(stopped_at);
+        network.run_for(ms(1));
+        assert_eq!(get_ready_signer_count(&network), 0);
+        while network.coordinators[0].get_stop_deadline() > Some(network.now) {
+            network.run_for(ms(1));
+        }
+        assert_eq!(network.signed_count, expected_count);
+        assert_eq!(network.now - stopped_at, ms(expected_ms));
+    }
+}

@@ -224,14 +224,16 @@ impl Dispatcher {
         self.queues.record_new_credit();
     }
 
-    /// The coordinator lacks members. It keeps the request if those of `unavailable_mask`, which are
-    /// offline or have declined, are too few to explain that, since the others may only be slow.
+    /// The coordinator lacks members. It keeps the request if those that are offline or have declined
+    /// are too few to explain that, since the others may only be slow. One coordinator keeps a probe for
+    /// offline members too, and so signs it as soon as they return.
     pub(crate) fn handle_blocked(
         &mut self,
         context: &mut Context,
         index: CoordinatorIndex,
         id: RequestId,
-        unavailable_mask: u64,
+        offline_mask: u64,
+        declined_mask: u64,
     ) {
         self.coordinators[index].last_answer_at = Some(context.now.monotonic);
         if !self.coordinators[index].request_ids.contains(&id) {
@@ -243,7 +245,11 @@ impl Dispatcher {
             && (pending.find_dispatch(index))
                 .is_some_and(|record| record.get_state() == DispatchState::Active)
         {
-            let unusable_mask = unavailable_mask
+            // P4: all that keep it would select a returning cheater at the same time.
+            let awaits_offline_members = pending.was_suspended
+                && (pending.dispatches.iter()).all(|record| !record.get_state().is_parked());
+            let unusable_mask = (offline_mask * u64::from(!awaits_offline_members))
+                | declined_mask
                 | context.get_excluded_mask(&group.descriptor_hash)
                 | context.get_omitted_mask(group);
             let state = match unusable_mask.count_ones() as usize

@@ -446,3 +446,27 @@ fn probes_reach_every_coordinator_while_their_group_has_other_traffic() {
     submit_traffic(&mut harness, "after", Some(id), SIGN);
     assert!(harness.get_result(id).is_some());
 }
+
+#[test]
+fn one_coordinator_keeps_the_probe_of_a_group_whose_members_are_offline() {
+    for (reply, expected_count) in [
+        (Reply::SixMembersAreOffline, 1),
+        (Reply::SixMembersDecline, 0),
+    ] {
+        let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+        harness.submit_request("group-0", "a", NO_DEADLINE);
+        // This ends between two probes.
+        model.run(&mut harness, 1800, |_, _| reply);
+        let cancellations = harness.outputs.iter().filter(|output| {
+            matches!(
+                output,
+                frostproof_gateway::Output::SendToCoordinator(
+                    _,
+                    GatewayToCoordinator::Cancel { .. }
+                )
+            )
+        });
+        assert!(model.dispatch_count > 4, "{}", model.dispatch_count);
+        assert_eq!(model.dispatch_count - cancellations.count(), expected_count);
+    }
+}
