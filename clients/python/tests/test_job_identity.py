@@ -2,17 +2,24 @@
 
 import base64
 import json
+import os
+import signal
+import ssl
+import subprocess
 import threading
 import time
+from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
 
 import httpx
 import pytest
+import trustme
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import padding, rsa
 
-from cluster import TIMEOUT_SECONDS, wait_until
+from cluster import BINARY, TIMEOUT_SECONDS, run_cluster, wait_until
 from frostproof import Client, DsseStatement, IdTokenError, RejectedError, SignRequest
 
 
@@ -21,9 +28,17 @@ def encode_part(data):
 
 
 class Issuer(ThreadingHTTPServer):
-    def __init__(self):
+    request_queue_size = 64
+
+    def __init__(self, authority):
         super().__init__(("127.0.0.1", 0), IssuerHandler)
-        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.url = f"http{'s' if authority else ''}://127.0.0.1:{self.server_port}"
+        if authority:
+            context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+            authority.issue_cert("127.0.0.1").configure_cert(context)
+            self.socket = context.wrap_socket(
+                self.socket, server_side=True, do_handshake_on_connect=False
+            )
         self.key = rsa.generate_private_key(65537, 2048)
         self.lifetime_seconds = 3600
 
@@ -48,34 +63,50 @@ class IssuerHandler(BaseHTTPRequestHandler):
             body = {"keys": [{"kty": "RSA", "kid": "key", "n": modulus, "e": "AQAB"}]}
         else:
             body = {"issuer": issuer.url, "jwks_uri": f"{issuer.url}/keys"}
+        content = json.dumps(body).encode()
         self.send_response(status)
+        self.send_header("Content-Length", str(len(content)))
         self.end_headers()
-        self.wfile.write(json.dumps(body).encode())
+        self.wfile.write(content)
 
 
-@pytest.fixture
-def issuer(cluster, monkeypatch):
-    with Issuer() as server:
-        threading.Thread(target=server.serve_forever).start()
-        rule = {"issuer": server.url, "claims": {"repository_id": "74"}}
-        headers = {"Authorization": f"Bearer {cluster.token}"}
-
-        def add_publisher():
-            body = {"name": "left-pad", "groups": None, **rule}
-            url = f"{cluster.urls[0]}/v1/publishers"
-            return httpx.post(url, json=body, headers=headers, timeout=TIMEOUT_SECONDS).is_success
-
-        wait_until(add_publisher)
+@contextmanager
+def run_issuer(cluster, monkeypatch, authority=None):
+    """Adds a publisher of a new issuer, and sets the variables of its job."""
+    with Issuer(authority) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        options = ["--name=ci", "--all-groups", "--claim=repository_id=74", "--json"]
+        output = run_command(cluster, "publishers", "add", "--issuer", server.url, *options)
+        server.publisher = json.loads(output)
         monkeypatch.delenv("FROSTPROOF_ID_TOKEN", raising=False)
         monkeypatch.setenv("ACTIONS_ID_TOKEN_REQUEST_URL", f"{server.url}/token?api-version=2.0")
         monkeypatch.setenv("ACTIONS_ID_TOKEN_REQUEST_TOKEN", "request-token")
         monkeypatch.setenv("FROSTPROOF_DEPLOYMENT", cluster.deployment_id)
+        try:
+            yield server
+        finally:
+            server.shutdown()
+
+
+@pytest.fixture
+def issuer(cluster, monkeypatch):
+    with run_issuer(cluster, monkeypatch) as server:
         yield server
-        server.shutdown()
+
+
+def run_command(cluster, *arguments):
+    variables = {"FROSTPROOF_URL": ",".join(cluster.urls), "FROSTPROOF_TOKEN": cluster.token}
+    if arguments[0] == "publishers":
+        arguments += (f"--timeout-seconds={TIMEOUT_SECONDS}",)
+    return subprocess.check_output([BINARY, *arguments], env=os.environ | variables)
+
+
+def create_request():
+    return SignRequest("group-0", DsseStatement("text/plain", b"release"))
 
 
 def sign_payload(client):
-    return client.sign_request(SignRequest("group-0", DsseStatement("text/plain", b"release")))
+    return client.sign_request(create_request())
 
 
 def create_job_client(cluster):
@@ -108,3 +139,50 @@ def test_gitlab_job_uses_its_variable(cluster, issuer, monkeypatch):
     monkeypatch.setenv("FROSTPROOF_ID_TOKEN", issuer.create_token(audience))
     with create_job_client(cluster) as client:
         sign_payload(client)
+
+
+def list_publisher(cluster, publisher, publishers_file):
+    """Makes it the only requester of group-0."""
+    nodes = cluster.nodes.values()
+    configs = [Path(node["config"]) for node in nodes if node["role"] == "signer"]
+    for path in [cluster.manifest_file, *(path.with_name("manifest.json") for path in configs)]:
+        manifest = json.loads(path.read_text())
+        manifest["serial"] += 1
+        manifest["requesters"].append({"name": "ci", "key": publisher["requester_key"]})
+        manifest["groups"][0]["requesters"] = ["ci"]
+        path.write_text(json.dumps(manifest))
+    for node in nodes:
+        os.kill(node["pid"], signal.SIGHUP)
+    publishers_file.write_text(json.dumps({"items": [publisher]}))
+    for config in configs:
+        options = ["--yes", "--config", config, "--publishers", publishers_file]
+        run_command(cluster, "manifest", "approve", *options)
+
+    def is_token_rejected():
+        try:
+            cluster.create_client().submit_request(create_request())
+        except RejectedError as error:
+            return error.code == "authorization_required"
+        return False
+
+    wait_until(is_token_rejected)
+
+
+def test_members_verify_a_job_of_an_issuer_with_a_trusted_certificate(monkeypatch, tmp_path):
+    authority = trustme.CA()
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+    monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "ca.pem"))
+    with run_cluster() as cluster:
+        with run_issuer(cluster, monkeypatch, authority) as issuer:
+            list_publisher(cluster, issuer.publisher, tmp_path / "publishers.json")
+            with create_job_client(cluster) as client:
+                sign_payload(client)
+        with run_issuer(cluster, monkeypatch, trustme.CA()) as impostor:
+            token = impostor.create_token(f"frostproof:{cluster.deployment_id}")
+
+            def is_certificate_rejected():
+                url, headers = f"{cluster.urls[0]}/v1/status", {"Authorization": f"Bearer {token}"}
+                problem = httpx.get(url, headers=headers, timeout=TIMEOUT_SECONDS).json()
+                return problem["code"] == "issuer_unavailable" and "cert" in problem["detail"]
+
+            wait_until(is_certificate_rejected)
