@@ -696,3 +696,33 @@ A third rehearsal, of 69c59ee, had its 12 CPUs to itself, beside a CI run on the
 In the second run, `wipe-leader` emptied two gateways: one machine ran the step late, and its gateway had been elected meanwhile. Both copied the log within 12 s.
 
 A rehearsal keeps unsynced writes, so these runs say nothing about fsync. The schedule has no rollback of a majority, stolen key, retention, clock jump or node of 0.3.0.
+
+## A rehearsal with batches, regions and history segments
+
+One rehearsal of `cebe09e` ran the unchanged schedule on 28 CPUs, beside builds, other fault scripts and benchmarks of a higher priority, at a load average of 100 to 411.
+**It broke no safety promise, and no node panicked. It failed the check, since 46,922 of 120,530 timed requests missed the time limit.**
+
+| measure | result |
+| --- | --- |
+| P1: signatures; invalid | 140,462; 0 |
+| P2: requests acknowledged to the load generator; lost | 127,102; 0 |
+| P3, P4: pairs of a cheater and a group; excluded; honest members accused | 59; 59; 0 |
+| P5: envelopes; reused nonces | 2,215,281; 0 |
+| P7: calls of the recording client; wrong answers | 133,164; 0 |
+| P10: honest envelopes; without an audit record | 2,048,243; 0 |
+| restore: requests; seconds until five gateways were ready | 68,134; 3.4 |
+
+In the late intervals nearly all groups were slow, and the worst began at 319 s, within a second of a benchmark that took all 32 CPUs.
+To tell starvation from a bug, each part of the schedule ran again in a fresh cluster, for under two minutes on 12 CPUs with priority.
+These runs compare only the load generator's waits. The first is unchanged. The others have shifted times and lack most bursts and adversaries, and the last two ran `aa547be`.
+
+| steps at, s | longest wait outside an outage, s | longest wait with an outage, s | longest wait in the starved rehearsal, s |
+| --- | --- | --- | --- |
+| 0 to 110 | 0.2 | 4.4 | 18.8 |
+| 204 to 300 | 0.6 | 6.4 | 20.6 |
+| 310 to 400 | 2.4 | 9.3 | over 90 |
+| 422 to 505 | 0.7 | 7.0 | 22.2 |
+| 140 to 201, and 517 to 537, twice | 1.8 or more, and 0.7 | 10.2 and 11.4 | 39.7 |
+
+In the first of those two runs, the waits rose in the last 5 s before the run was ended, 5 s after the lost gateway's return. A follower and the coordinators reported delays at the same time.
+That was not traced, and the second run, which continued for 20 s after the return, did not show it. So the time limit still needs one whole run on an idle machine.

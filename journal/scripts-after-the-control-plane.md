@@ -56,3 +56,36 @@ Two scripts compile a malicious member, which was built once from `c4aa923`.
 
 It resumes a paused gateway of the old cluster, and counts any 200 of `/readyz` as a join. In the logs of those three failures, the gateway names its old leader in the old term just after it resumes,
 probably from heartbeats that had waited in its socket. It exits 5 s later as declared lost. No failing run lost a request or served the revoked token, so nothing was changed.
+
+## After batches, regions and history segments
+
+All scripts ran unchanged on `cebe09e`, with nine more for the outages of 0.3.0, six at a time on 4 CPUs of a machine with a load average of 100 to 400.
+Of 163, 137 passed and 21 stopped at the changed procedures above. Nineteen of those passed in their second runs; the two without one are the same as before.
+The 57 scripts on editions, upgrades, rollbacks and recovery also passed on `aa547be`, which has incremental editions. No failure was a regression.
+
+| script | result | cause | second run |
+| --- | --- | --- | --- |
+| `index-manifest-bit-flip-drops-requests`, `damaged-store-spreads-by-snapshot` | error | After 30,000 requests the index has no table to damage. | It submits until there is one, at 50,000 and 75,000 requests. The gateway refuses the damaged list. |
+| `unreadable-store-does-not-stop-leader` | error | No snapshot began within 20 s, while a benchmark had all CPUs. This was not traced, and six later runs reached the snapshot. **It also no longer tests its bug:** the value file whose reads it fails has been deleted by then. | With read errors on the present value files, the leader exits. With errors on the history segments, it transfers the leadership. The follower catches up both times. |
+| `share-checks-expire` | error | Its 90 s ran out. On the starved CPUs, nearly all requests stayed pending for 50 s after a member's restart, probably until it had loaded its 4,000 groups. On 12 CPUs they took 6 s. | With a trace and 150 s: 8,000 exclusions of 8,000 and no dropped check, after 140 s when starved and 43 s on 12 CPUs |
+| `hung_signers_stall_healthy_groups` | bug | The healthy groups' p90 wait was 3.7 s, against a limit of 2 s, while a benchmark had all CPUs. | 8 ms on 12 CPUs. On the starved CPUs it was 982 ms, and 67 ms in the control. |
+| `replaced-key-request-never-reauthorized` | error, in its temporary copy | The copy waited for the added gateway's vote while the only group was below its threshold, which the witnesses' rule forbids. It passed only when it stopped the members early in the cluster's life. | It waits after the members' return, and passes six times of six. |
+
+The gap between 982 and 67 ms is a real cost. The 13,000 stalled requests are dispatched again and again, about 1,700 dispatches a second in all, which takes 14% of a core in the leader and 8% in each coordinator.
+That is harmless unless the nodes get less CPU time than that.
+
+### Tests that the rewrites had replaced
+
+Each test that lost lines between `ec35303` and `43ac3f0` in leadership transfers, dispatch, the signer's quotas and the arithmetic was compared with the code that remains.
+The tests of dispatch and quotas are as strict as before. These rules had lost their tests, and each now has one that fails under the mutation.
+
+| mutation | test |
+| --- | --- |
+| One empty report resets a route's confirmation, or none shortens it | `route_needs_the_coordinator_in_most_reports_but_not_in_all` |
+| A pong never expires, or a stalled group causes no transfer | `stalled_group_moves_the_leadership_only_while_a_member_answers_a_follower` |
+| The successor is the follower with the lowest index | `successive_transfers_skip_no_follower` |
+| A case with enough stored accusations is never overdue | `inherited_case_moves_the_leadership_even_if_members_have_answered_an_earlier_leader` |
+| The leader ignores pongs | `member_that_answers_pings_but_no_case_gets_no_route` |
+| The self-check ignores the sign of x | `negated_nonce_yields_no_share` |
+
+One mutation survived: a case that awaits objections is never overdue, however few members the leader has heard.
