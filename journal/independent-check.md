@@ -700,7 +700,7 @@ A rehearsal keeps unsynced writes, so these runs say nothing about fsync. The sc
 ## A rehearsal with batches, regions and history segments
 
 One rehearsal of `cebe09e` ran the unchanged schedule on 28 CPUs, beside builds, other fault scripts and benchmarks of a higher priority, at a load average of 100 to 411.
-**It broke no safety promise, and no node panicked. It failed the check, since 46,922 of 120,530 timed requests missed the time limit.**
+**It broke no safety promise, and no node panicked. It failed the check, since 46,922 of 120,530 timed requests missed the time limit, and one bundle differed after the restore.**
 
 | measure | result |
 | --- | --- |
@@ -710,7 +710,11 @@ One rehearsal of `cebe09e` ran the unchanged schedule on 28 CPUs, beside builds,
 | P5: envelopes; reused nonces | 2,215,281; 0 |
 | P7: calls of the recording client; wrong answers | 133,164; 0 |
 | P10: honest envelopes; without an audit record | 2,048,243; 0 |
-| restore: requests; seconds until five gateways were ready | 68,134; 3.4 |
+| restore: requests; bundles; seconds until five gateways were ready | 68,134; **59 of 60**; 3.4 |
+| falsifications detected | 37 of 37 |
+
+All 59 exclusions were present after the restore. The one with another bundle was decided about 50 ms after the backup's last request, so its case was probably open in the backup.
+The restored leader excluded that member 4 ms before it had verified the bundle that a signer returned, and the first bundle is final. The check compares the bundles' ids, and was left as it is.
 
 In the late intervals nearly all groups were slow, and the worst began at 319 s, within a second of a benchmark that took all 32 CPUs.
 To tell starvation from a bug, each part of the schedule ran again in a fresh cluster, for under two minutes on 12 CPUs with priority.
