@@ -18,6 +18,8 @@ const HEADER_BYTES: usize = 320;
 /// From this duration of a commit on, waiting for a second one delays a release more than sending
 /// twice the bytes delays other calls.
 const LONG_COMMIT_DURATION: Duration = Duration::from_millis(30);
+/// Below this duration, a quarter of a window commits a release faster than its members sign it.
+const SHORT_COMMIT_DURATION: Duration = Duration::from_millis(10);
 
 /// Each has its own queue and window, so that no request waits for a much larger one to leave the
 /// window, and no live request for backfill. The first is the most urgent.
@@ -150,12 +152,18 @@ impl ProposalQueue {
     }
 
     fn get_min_window_bytes(&self, lane: ProposalLane) -> usize {
-        let base_durations =
-            (self.lanes.iter()).filter_map(|queue| queue.window.get_base_duration());
-        match lane {
-            ProposalLane::Backfill => WINDOW_BYTES / 2,
-            ProposalLane::LargeCall if base_durations.min() >= Some(LONG_COMMIT_DURATION) => {
+        let get_base = |lane: ProposalLane| self.lanes[lane as usize].window.get_base_duration();
+        let least_base = ProposalLane::ALL.into_iter().filter_map(get_base).min();
+        match (lane, least_base) {
+            (ProposalLane::Backfill, _) => WINDOW_BYTES / 2,
+            (ProposalLane::LargeCall, Some(base)) if base >= LONG_COMMIT_DURATION => {
                 2 * WINDOW_BYTES
+            }
+            // An idle lane keeps its short duration after the leader has moved away.
+            (ProposalLane::LargeCall, Some(base))
+                if base < SHORT_COMMIT_DURATION && get_base(lane) < Some(LONG_COMMIT_DURATION) =>
+            {
+                WINDOW_BYTES / 4
             }
             _ => WINDOW_BYTES,
         }

@@ -22,6 +22,7 @@ struct Harness {
     priority: Priority,
     is_timer_set: bool,
     look_up_count: usize,
+    commit_duration: Duration,
     pauses: Vec<Duration>,
     answers: Vec<Option<Answer>>,
 }
@@ -56,6 +57,7 @@ impl Harness {
             priority: Priority::Normal,
             is_timer_set: false,
             look_up_count: 0,
+            commit_duration: COMMIT_DURATION,
             pauses: Vec::new(),
             answers: Vec::new(),
         };
@@ -148,7 +150,7 @@ impl Harness {
                         responses,
                         is_applied: true,
                     }),
-                    COMMIT_DURATION,
+                    self.commit_duration,
                 );
             } else if let Some(look_up) = self.look_ups.pop_front() {
                 self.look_up_count += 1;
@@ -434,4 +436,30 @@ fn backfill_puts_one_small_window_ahead_of_a_live_request() {
     let position = groups.iter().position(|group| group == "group-3").unwrap();
     assert!(position < WINDOW_BYTES / 2 / 600, "{position}");
     assert_eq!(harness.summarize_answers(), [Ok(false); 3001]);
+}
+
+#[test]
+fn release_enters_the_log_in_smaller_parts_if_commits_are_short() {
+    const PAYLOAD_BYTES: usize = 8 << 10;
+    let mut harness = Harness::new(AdmissionLimits::default());
+    for (call_size, commit_ms, expected_bytes) in [
+        (CallSize::Small, 100, 2 * WINDOW_BYTES),
+        (CallSize::Small, 20, WINDOW_BYTES),
+        (CallSize::Small, 2, WINDOW_BYTES / 4),
+        // The leader has moved away, and no small call has noticed.
+        (CallSize::Large, 100, WINDOW_BYTES),
+    ] {
+        harness.commit_duration = Duration::from_millis(commit_ms);
+        harness.submit_request(call_size, 0, harness.answers.len(), 100);
+        harness.run_until_idle();
+        for _ in 0..300 {
+            harness.submit_request(CallSize::Large, 1, harness.answers.len(), PAYLOAD_BYTES);
+        }
+        let proposed_bytes = harness.proposals.len() * PAYLOAD_BYTES;
+        assert!(
+            (expected_bytes * 9 / 10..=expected_bytes).contains(&proposed_bytes),
+            "{proposed_bytes} bytes at {commit_ms} ms"
+        );
+        harness.run_until_idle();
+    }
 }
