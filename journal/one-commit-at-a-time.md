@@ -49,3 +49,12 @@ Waiting for the commit needs no rate and no estimate: an idle leader delays noth
 | A higher priority for the registry | It needs a privilege, and helps only where signers share the machine. Beside releases of 500 it changed nothing, since their jobs already have a lower one. |
 | Small entries are applied on Raft's thread | It saves two of the eight wake-ups. But any apply may read the disk, join a segment's writer or wait for a repair that needs that thread. |
 | The two slowest followers get their appends in batches | Each follower answers a fifth of the calls, so it needs the results at once. |
+
+## On the full topology
+
+One run of each on 32 CPUs of a Zen 3, whose host stole 4 to 15% of their time. The gateways' CPU time per signature fell from 3.95 to 3.33 ms in `zone-loss-wave`, and from 2.53 to 2.20 in `wave`. The steal hid any change of the wait.
+
+## One thread for the signers' links
+
+The leader's eight workers switch 2,300 times a second for about 1,500 reports. `experiments/one-thread-for-signer-links` (on 3ab6f00f) moves those links to one thread after their handshakes.
+In one run with 900 signers on a very busy machine, those threads took 9.6% of a core, against 7.2 and 10.1 in two runs without it. At most 2% of the gateways' time was to be gained, so it was dropped.

@@ -27,7 +27,7 @@ pub(crate) static PEERS: LazyLock<Arc<Peers>> = LazyLock::new(|| {
 /// Its generator is seeded, so every call yields the same commitments.
 pub(crate) fn start_signer(policy: Policy) -> Harness {
     let limits = Limits {
-        initial_pool_size: 3.try_into().unwrap(),
+        initial_pool_size: Some(3.try_into().unwrap()),
         ..Limits::default()
     };
     let options = SignerOptions {

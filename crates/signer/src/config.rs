@@ -48,18 +48,41 @@ pub struct Config {
     pub source_path: Option<PathBuf>,
 }
 
+/// With half of these, the members of a 10-of-15 group start 500 packages at once. So a release needs
+/// no round trip for commitments while half of the coordinators are away (`journal/release-timeline.md`).
+const DEFAULT_TOTAL_POOL_SIZE: usize = 768;
+const MIN_DEFAULT_POOL_SIZE: usize = 128;
+/// Each coordinator holds a pool of every signer, which this bounds where there are few of them.
+const MAX_DEFAULT_POOL_SIZE: usize = 192;
+
 /// The `[limits]` table. Rates and pools are per coordinator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     pub rounds_per_second: NonZeroU32,
     pub bytes_per_second: u32,
-    pub initial_pool_size: NonZeroU16,
+    /// The default depends on the number of coordinators.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub initial_pool_size: Option<NonZeroU16>,
     pub nonce_lifetime_seconds: NonZeroU32,
     /// Below this, a coordinator that writes too much of the audit log is declined. Release 0.3.0
     /// rejects the field.
     #[serde(skip_serializing_if = "is_default_min_free_disk_bytes")]
     pub min_free_disk_bytes: u64,
+}
+
+impl Limits {
+    /// Sets `initial_pool_size`, unless the operator has.
+    pub(crate) fn derive_pool_size(mut self, coordinator_count: usize) -> Self {
+        let size = (DEFAULT_TOTAL_POOL_SIZE / coordinator_count.max(1))
+            .clamp(MIN_DEFAULT_POOL_SIZE, MAX_DEFAULT_POOL_SIZE);
+        self.initial_pool_size = self.initial_pool_size.or(NonZeroU16::new(size as u16));
+        self
+    }
+
+    pub fn get_initial_pool_size(&self) -> usize {
+        (self.initial_pool_size).map_or(MIN_DEFAULT_POOL_SIZE, |size| size.get().into())
+    }
 }
 
 fn is_default_min_free_disk_bytes(value: &u64) -> bool {
@@ -71,7 +94,7 @@ impl Default for Limits {
         Self {
             rounds_per_second: const { NonZeroU32::new(100_000).unwrap() },
             bytes_per_second: 256 << 20,
-            initial_pool_size: const { NonZeroU16::new(128).unwrap() },
+            initial_pool_size: None,
             nonce_lifetime_seconds: const { NonZeroU32::new(600).unwrap() },
             min_free_disk_bytes: 1 << 30,
         }
@@ -140,13 +163,10 @@ impl Config {
     }
 
     pub(crate) fn validate(&self) -> anyhow::Result<()> {
-        let Limits {
-            initial_pool_size,
-            bytes_per_second,
-            ..
-        } = self.limits;
+        let initial_pool_size = self.limits.get_initial_pool_size();
+        let bytes_per_second = self.limits.bytes_per_second;
         ensure!(
-            usize::from(initial_pool_size.get()) <= MAX_POOL_SIZE,
+            initial_pool_size <= MAX_POOL_SIZE,
             "limits.initial_pool_size is {initial_pool_size}, expected at most {MAX_POOL_SIZE}"
         );
         ensure!(
@@ -154,5 +174,28 @@ impl Config {
             "limits.bytes_per_second is {bytes_per_second}, expected at least {MIN_BYTES_PER_SECOND}"
         );
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_pool_is_larger_with_fewer_coordinators() {
+        for (setting, coordinator_count, expected) in [
+            (0, 0, 192),
+            (0, 4, 192),
+            (0, 5, 153),
+            (0, 20, 128),
+            (16, 4, 16),
+        ] {
+            let limits = Limits {
+                initial_pool_size: NonZeroU16::new(setting),
+                ..Limits::default()
+            };
+            let limits = limits.derive_pool_size(coordinator_count);
+            assert_eq!(limits.get_initial_pool_size(), expected);
+        }
     }
 }

@@ -25,7 +25,7 @@ const GROUP_SIZES: [(u8, usize, u32); 6] = [
 pub(super) struct Plan {
     pub dealer: DealerOptions,
     pub scheduling: SchedulingConfig,
-    pub initial_pool_size: NonZeroU16,
+    pub initial_pool_size: Option<NonZeroU16>,
     pub nonce_lifetime_seconds: NonZeroU32,
     pub rate_limit: Option<RateLimit>,
     /// Whether delays follow from distance, CPU and bandwidth, in place of `max_link_delay`.
@@ -73,8 +73,7 @@ impl Plan {
                 max_pending_requests: choose_item(rng, &[2, 2048, 2048, 2048]),
                 ..SchedulingConfig::default()
             },
-            initial_pool_size: NonZeroU16::new(choose_item(rng, &[1, 2, 2, 4, 16]))
-                .expect("no item is 0"),
+            initial_pool_size: NonZeroU16::new(choose_item(rng, &[1, 2, 2, 4, 16])),
             nonce_lifetime_seconds: NonZeroU32::new(choose_item(rng, &[3, 600, 600, 600]))
                 .expect("no item is 0"),
             rate_limit: None,

@@ -127,7 +127,8 @@ async fn serve(
         stored_evidence_ids,
         stored_headers,
         spill_store: Some(Arc::new(SpillFile::new(config.data_dir.clone()))),
-        limits: config.limits,
+        limits: (config.limits)
+            .derive_pool_size(keyring.manifest.get_document().coordinators.len()),
         policy: config.policy.clone(),
         metrics: metrics.clone(),
         worker_count: if thread_count > 1 { thread_count } else { 0 },

@@ -75,7 +75,7 @@ impl NonceSource {
             pool_count: 0,
             rng,
             lifetime: Duration::from_secs(limits.nonce_lifetime_seconds.get().into()),
-            initial_pool_size: limits.initial_pool_size.get().into(),
+            initial_pool_size: limits.get_initial_pool_size(),
         }
     }
 
@@ -116,8 +116,8 @@ pub(super) struct NoncePool {
 impl NoncePool {
     pub fn new(limits: &Limits) -> Self {
         Self {
-            pending_count: FILL_STEP_SIZE.min(limits.initial_pool_size.get().into()),
-            needs_fill_step: usize::from(limits.initial_pool_size.get()) > FILL_STEP_SIZE,
+            pending_count: FILL_STEP_SIZE.min(limits.get_initial_pool_size()),
+            needs_fill_step: limits.get_initial_pool_size() > FILL_STEP_SIZE,
             ..Self::default()
         }
     }

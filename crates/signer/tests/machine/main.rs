@@ -37,7 +37,7 @@ fn create_peers(group_count: usize) -> Arc<Peers> {
 /// Its pools start with 16 nonces.
 fn start_signer() -> Harness {
     let mut options = SignerOptions::default();
-    options.limits.initial_pool_size = 16.try_into().unwrap();
+    options.limits.initial_pool_size = Some(16.try_into().unwrap());
     Harness::start(create_peers(2), options)
 }
 
