@@ -61,6 +61,8 @@ The figures are the median wait beside a bearer token's, with the issuer's keys 
 | members | known | +3.1%, +1.7%, +2.4% | -0.2% |
 | members | new | **+20%, +18%, +19%** | +1.3% |
 
+Two later runs without delay were noisier, with a 90th percentile of over twice the median. In the table's order they gave -5% and -1%, +10% and +11%, +4% and +1%, and +20% and +8%.
+
 The goal was 10%. A job's first request misses it by about 0.6 ms when all members share one machine: the leader writes to 15 links, and 15 signers each spend 0.12 ms on RSA and about as much on the rest.
 The accepting gateway could send the token during the request's commit, and hide that. It needs a path from the API to the links, for 1.3 ms of a job that has just waited for its token over the internet.
 
