@@ -30,6 +30,8 @@ pub(crate) const DEFAULT_RETRY_AFTER: Duration = Duration::from_secs(1);
 pub(crate) const AUTHORIZATION_REQUIRED: &str = "authorization_required";
 
 const MAX_RESPONSE_BYTES: usize = 128 << 20;
+/// An extract grows with its signer's groups, and so does each enrollment in it.
+const MAX_EXTRACT_BYTES: usize = 1 << 30;
 /// Socket buffers and proxies hide an upload's progress from the client, so the gateway decides that
 /// it has stalled. The client allows for 128 kbit/s, up to the gateway's limit for a whole body.
 const UPLOAD_TIMEOUT_PER_BYTE: Duration = Duration::from_nanos(62_500);
@@ -81,6 +83,7 @@ pub(crate) struct Call {
     is_submission: bool,
     is_publication: bool,
     avoided_gateways: Vec<usize>,
+    max_response_bytes: usize,
 }
 
 /// A response that is a result: a success, or the 409 of a refused request.
@@ -108,6 +111,7 @@ impl Call {
             is_submission: false,
             is_publication: false,
             avoided_gateways: Vec::new(),
+            max_response_bytes: MAX_RESPONSE_BYTES,
         }
     }
 
@@ -138,6 +142,11 @@ impl Call {
         (self.headers).insert(CONTENT_TYPE, HeaderValue::from_static(media_type));
         self.profile.body_bytes = body.len();
         self.body = body.into();
+        self
+    }
+
+    pub fn mark_extract(mut self) -> Self {
+        self.max_response_bytes = MAX_EXTRACT_BYTES;
         self
     }
 
@@ -173,7 +182,7 @@ impl Call {
                 }
                 Ok(_) => true,
                 Err(SendError::Http(error)) => !error.is_connect(),
-                Err(SendError::Stalled(_) | SendError::TooLarge) => true,
+                Err(SendError::Stalled(_) | SendError::TooLarge { .. }) => true,
             }
     }
 
@@ -332,9 +341,9 @@ impl Gateways {
                 return AttemptOutcome::Final(Ok(response));
             }
             Ok(response) => response,
-            Err(SendError::TooLarge) => {
+            Err(SendError::TooLarge { max_bytes }) => {
                 return AttemptOutcome::Final(Err(Error::InvalidResponse(format!(
-                    "{url}: the body is larger than {MAX_RESPONSE_BYTES} bytes"
+                    "{url}: the body is larger than {max_bytes} bytes"
                 ))));
             }
             Err(SendError::Stalled(duration)) => {
@@ -431,7 +440,7 @@ impl Gateways {
             gateway_index,
             status: response.status().as_u16(),
             retry_after: parse_retry_after(response.headers()),
-            body: read_body(response, response_timeout).await?,
+            body: read_body(response, response_timeout, call.max_response_bytes).await?,
         };
         Ok(match call.is_single_item_batch {
             true => response.extract_first_item().unwrap_or(response),
@@ -449,11 +458,12 @@ pub fn parse_retry_after(headers: &HeaderMap) -> Option<Duration> {
 async fn read_body(
     mut response: reqwest::Response,
     stall_timeout: Duration,
+    max_bytes: usize,
 ) -> Result<Bytes, SendError> {
     let mut body = Vec::new();
     while let Some(chunk) = apply_timeout(stall_timeout, response.chunk()).await? {
-        if body.len() + chunk.len() > MAX_RESPONSE_BYTES {
-            return Err(SendError::TooLarge);
+        if body.len() + chunk.len() > max_bytes {
+            return Err(SendError::TooLarge { max_bytes });
         }
         body.extend_from_slice(&chunk);
     }
@@ -480,7 +490,9 @@ enum SendError {
     Http(reqwest::Error),
     /// Nothing arrived for this long.
     Stalled(Duration),
-    TooLarge,
+    TooLarge {
+        max_bytes: usize,
+    },
 }
 
 fn parse_gateway_url(text: &str) -> Result<Url, Error> {

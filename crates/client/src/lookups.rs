@@ -192,10 +192,8 @@ impl Client {
     /// Returns the unverified manifest extract, with enrollments, that the bundle refers to.
     pub async fn get_evidence_manifest(&self, evidence_id: &Hash) -> Result<Bytes, Error> {
         let evidence_id = evidence_id.to_string();
-        Ok(self
-            .fetch(&["evidence", &evidence_id, "manifest"])
-            .await?
-            .body)
+        let call = Call::new(Method::GET, &["evidence", &evidence_id, "manifest"]);
+        Ok(self.execute_lookup(call.mark_extract()).await?.body)
     }
 
     pub async fn list_tokens(&self) -> Result<Vec<TokenInfo>, Error> {

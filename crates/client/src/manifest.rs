@@ -113,7 +113,7 @@ impl Client {
     pub async fn get_signer_manifest_or_change(&self, base_hash: Hash) -> Result<Bytes, Error> {
         let call = Call::new(Method::GET, &["signer", "manifest"])
             .add_header("base-content-hash", &base_hash.to_string())?;
-        Ok(self.execute_lookup(call).await?.body)
+        Ok(self.execute_lookup(call.mark_extract()).await?.body)
     }
 
     pub async fn upload_public_shares(&self, public_shares: &impl Serialize) -> Result<(), Error> {

@@ -16,9 +16,11 @@ use crate::{
     Error, Result, SecretShare,
     error::{check_all, ensure, summarize_names},
     files::{Access, FILE_VERSION, lock_directories, read_optional_json, write_json},
+    map_in_parallel,
 };
 
 const MAX_ENROLLMENT_BYTES: u64 = 64 << 20;
+const MIN_GROUPS_PER_THREAD: usize = 4096;
 
 /// What a signer sends to the registry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,12 +136,14 @@ pub fn check_new_enrollments(manifest: &Manifest, previous: Option<&Manifest>) -
 }
 
 /// Checks that `shares` holds the secret of this signer's verifying share in each of its groups that
-/// is not retired. Returns its entry and its groups, apart from `skipped_groups`.
+/// is not retired. Returns its entry and its groups, apart from `skipped_groups`. For a descriptor in
+/// `checked_hashes`, it compares only the share's identifier.
 pub fn check_own_shares<'a>(
     manifest: &'a Manifest,
     operator_key: &PublicKey,
     shares: &[SecretShare],
     skipped_groups: &[Name],
+    checked_hashes: &HashSet<Hash>,
 ) -> Result<(&'a SignerEntry, Vec<&'a Group>)> {
     let signer = manifest.get_signer(operator_key).ok_or_else(|| {
         Error::new(
@@ -151,20 +155,19 @@ pub fn check_own_shares<'a>(
         .iter()
         .map(|share| (share.group_key, share))
         .collect();
-    let mut groups = Vec::new();
-    for (id, group) in manifest
-        .get_groups()
-        .iter()
-        .filter(|(id, _)| !skipped_groups.contains(id))
-    {
+    let groups = Vec::from_iter(
+        (manifest.get_groups().values()).filter(|group| !skipped_groups.contains(group.get_id())),
+    );
+    let results = map_in_parallel(&groups, MIN_GROUPS_PER_THREAD, |&group| {
         let Some((_, member)) = group.descriptor.find_operator(operator_key) else {
-            continue;
+            return Ok(None);
         };
-        let subject = format_args!("group {id}");
+        let subject = format_args!("group {}", group.get_id());
         match shares.get(&group.descriptor.group_key) {
             Some(share) => ensure!(
                 share.identifier == member.identifier
-                    && share.compute_verifying_share() == member.verifying_share,
+                    && (checked_hashes.contains(&group.descriptor_hash)
+                        || share.compute_verifying_share() == member.verifying_share),
                 subject,
                 "the identifier or verifying_share of {} does not match its secret share",
                 signer.name
@@ -175,9 +178,10 @@ pub fn check_own_shares<'a>(
                 "the shares file has no share for its group_key"
             ),
         }
-        groups.push(&**group);
-    }
-    Ok((signer, groups))
+        Ok(Some(&**group))
+    });
+    let groups = results.into_iter().filter_map(Result::transpose);
+    Ok((signer, groups.collect::<Result<_>>()?))
 }
 
 /// Accepts every group of `manifest`, which must be validated, that lists `key` as a member,
@@ -192,9 +196,15 @@ pub fn create_enrollment(
     shares: &[SecretShare],
     skipped_groups: &[Name],
     mut accepted_hashes: HashSet<Hash>,
+    checked_hashes: &HashSet<Hash>,
 ) -> Result<EnrollmentFile> {
-    let (signer, mut groups) =
-        check_own_shares(manifest, &get_public_key(key), shares, skipped_groups)?;
+    let (signer, mut groups) = check_own_shares(
+        manifest,
+        &get_public_key(key),
+        shares,
+        skipped_groups,
+        checked_hashes,
+    )?;
     ensure!(
         signer.organization == organization,
         format_args!("signer {}", signer.name),

@@ -13,7 +13,8 @@ use frostproof_protocol::{
 };
 use frostproof_provision::{
     SecretShare,
-    approvals::{Approvals, Decisions, Requester, Terms},
+    approvals::{Approvals, Decisions, Requester, Review, Terms},
+    map_in_parallel,
 };
 
 #[derive(Debug, thiserror::Error)]
@@ -32,6 +33,11 @@ pub enum KeyringError {
     },
 }
 
+const MIN_GROUPS_PER_THREAD: usize = 4096;
+
+/// By descriptor hash. Successive keyrings share those that have not changed.
+pub(crate) type Memberships = BTreeMap<Hash, Arc<Membership>>;
+
 pub(crate) struct Membership {
     pub group: Arc<Group>,
     pub member_index: MemberIndex,
@@ -39,6 +45,8 @@ pub(crate) struct Membership {
     /// `None` if the group or the signer is retired, or the share is missing. The signer then only
     /// observes.
     pub key_share: Option<KeyShare>,
+    /// What `key_share` was made from.
+    pub verified_share: Option<SecretShare>,
     /// What both the manifest and the approvals list (P8).
     pub terms: Terms,
 }
@@ -53,8 +61,7 @@ pub struct Keyring {
     pub(crate) manifest: Arc<Manifest>,
     pub(crate) operator_key: SigningKey,
     pub(crate) message_signer: MessageSigner,
-    /// By descriptor hash.
-    pub(crate) memberships: BTreeMap<Hash, Membership>,
+    pub(crate) memberships: Memberships,
     pub(crate) requesters: HashMap<PublicKey, Principal>,
     /// The rules of those of `requesters` that are trusted publishers.
     pub(crate) publishers: BTreeMap<PublicKey, PublisherRule>,
@@ -72,6 +79,23 @@ impl Keyring {
         shares: &[SecretShare],
         approvals: &Approvals,
     ) -> Result<Self, KeyringError> {
+        Self::with_previous(
+            manifest,
+            operator_key,
+            shares,
+            approvals,
+            &Memberships::new(),
+        )
+    }
+
+    /// Like [`Self::new`], but keeps each of `previous` whose group, share and terms are the same.
+    pub(crate) fn with_previous(
+        manifest: Arc<Manifest>,
+        operator_key: SigningKey,
+        shares: &[SecretShare],
+        approvals: &Approvals,
+        previous: &Memberships,
+    ) -> Result<Self, KeyringError> {
         let public_key = get_public_key(&operator_key);
         let signer = (manifest.get_signer(&public_key))
             .ok_or(KeyringError::UnknownOperatorKey(public_key))?;
@@ -81,50 +105,40 @@ impl Keyring {
         let document = manifest.get_document();
         let shares: HashMap<_, _> = shares.iter().map(|item| (item.group_key, item)).collect();
 
-        let mut memberships = BTreeMap::new();
+        let reviews = approvals.review_terms(&manifest, &public_key);
+        let memberships = map_in_parallel(&reviews, MIN_GROUPS_PER_THREAD, |review| {
+            let group = &review.group;
+            let needs_share = !group.retired && !signer.retired;
+            let share = (shares.get(&group.descriptor.group_key).copied()).filter(|_| needs_share);
+            if needs_share && share.is_none() {
+                tracing::warn!(group = %group.get_id(), "shares_file has no share for this group; declining its rounds");
+            }
+            let kept = previous.get(&group.descriptor_hash).filter(|membership| {
+                Arc::ptr_eq(&membership.group, group)
+                    && membership.verified_share.as_ref() == share
+                    && membership.terms == review.honoured
+            });
+            let membership = match kept {
+                Some(membership) => membership.clone(),
+                None => Arc::new(Membership::new(review, &public_key, share)?),
+            };
+            Ok((group.descriptor_hash, membership))
+        });
+        let memberships = memberships.into_iter().collect::<Result<_, _>>()?;
+
         let mut requesters = HashMap::new();
         let mut publishers = BTreeMap::new();
         let mut unapproved_groups = Vec::new();
-        for review in approvals.review_terms(&manifest, &public_key) {
-            let group = &review.group;
-            let (member_index, member) = (group.descriptor.find_operator(&public_key))
-                .expect("only the signer's own groups are reviewed");
+        for review in reviews {
             if !review.added.is_empty() {
-                unapproved_groups.push(group.clone());
+                unapproved_groups.push(review.group.clone());
             }
-            let group_key = group.descriptor.group_key;
-            let key_share = match shares.get(&group_key) {
-                _ if group.retired || signer.retired => None,
-                None => {
-                    tracing::warn!(group = %group.get_id(), "shares_file has no share for this group; declining its rounds");
-                    None
-                }
-                Some(share) => KeyShare::new(
-                    &member.identifier.0,
-                    &share.secret,
-                    &member.verifying_share.0,
-                    &group_key.0,
-                )
-                .map(Some)
-                .map_err(|cause| KeyringError::InvalidShare {
-                    group: group.get_id().clone(),
-                    cause,
-                })?,
-            };
             for Requester { name, key } in &review.honoured.requesters {
                 if let Entry::Vacant(entry) = requesters.entry(*key) {
                     entry.insert(Principal::new(name, key)?);
                     publishers.extend(review.known_rules.get(key).map(|rule| (*key, rule.clone())));
                 }
             }
-            let membership = Membership {
-                group: group.clone(),
-                member_index,
-                identifier: member.identifier,
-                key_share,
-                terms: review.honoured,
-            };
-            memberships.insert(group.descriptor_hash, membership);
         }
         let coordinators = (document.coordinators.iter())
             .filter(|entry| !entry.retired)
@@ -169,10 +183,52 @@ impl Keyring {
             })
     }
 
+    /// Returns the descriptor hashes of the groups that `previous` lacks, in one pass over both.
+    pub(crate) fn list_added_groups(&self, previous: &Self) -> Vec<Hash> {
+        let mut previous_hashes = previous.memberships.keys().peekable();
+        let is_added = |hash: &&Hash| {
+            while previous_hashes.next_if(|other| other < hash).is_some() {}
+            previous_hashes.peek() != Some(hash)
+        };
+        self.memberships.keys().filter(is_added).copied().collect()
+    }
+
     /// Signs `body` with the operator key.
     pub(crate) fn sign_object<T: Canonical>(&self, body: T) -> Signed<T> {
         let signature = Signature(self.message_signer.sign(&body.to_canonical_bytes()));
         Signed { body, signature }
+    }
+}
+
+impl Membership {
+    fn new(
+        review: &Review,
+        operator_key: &PublicKey,
+        share: Option<&SecretShare>,
+    ) -> Result<Self, KeyringError> {
+        let group = &review.group;
+        let (member_index, member) = (group.descriptor.find_operator(operator_key))
+            .expect("only the signer's own groups are reviewed");
+        let create_key_share = |share: &SecretShare| {
+            KeyShare::new(
+                &member.identifier.0,
+                &share.secret,
+                &member.verifying_share.0,
+                &group.descriptor.group_key.0,
+            )
+            .map_err(|cause| KeyringError::InvalidShare {
+                group: group.get_id().clone(),
+                cause,
+            })
+        };
+        Ok(Self {
+            group: group.clone(),
+            member_index,
+            identifier: member.identifier,
+            key_share: share.map(create_key_share).transpose()?,
+            verified_share: share.cloned(),
+            terms: review.honoured.clone(),
+        })
     }
 }
 

@@ -147,7 +147,7 @@ impl Submission {
                     id,
                     group,
                     unenrolled_mask,
-                    group_count: manifest.get_groups().len(),
+                    group_count: manifest.count_active_groups().max(1),
                     fields,
                     statement_hash,
                     token: token.clone(),

@@ -68,7 +68,7 @@ impl Coordinator {
         self.checks.get_total_cost() + self.transcripts.get_total_cost() > MAX_RETAINED_COST
             && self.checks.get_group_cost(group_index)
                 + self.transcripts.get_group_cost(descriptor_hash)
-                > MAX_RETAINED_COST / self.manifest.get_groups().len() as Cost
+                > MAX_RETAINED_COST / self.manifest.count_active_groups().max(1) as Cost
     }
 
     pub(super) fn start_check(&mut self, now: Duration) {

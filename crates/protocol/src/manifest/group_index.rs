@@ -18,6 +18,7 @@ pub(super) struct GroupIndex {
     pub groups_by_id: BTreeMap<Name, Arc<Group>>,
     pub indexes_by_hash: HashMap<Hash, u32>,
     pub group_keys: HashSet<PublicKey>,
+    pub retired_count: usize,
 }
 
 impl GroupIndex {
@@ -68,6 +69,7 @@ impl GroupIndex {
             index.groups_by_id.remove(group.get_id());
             index.indexes_by_hash.remove(&group.descriptor_hash);
             index.group_keys.remove(&group.descriptor.group_key);
+            index.retired_count -= usize::from(group.retired);
         }
         index.groups.truncate(document.groups.len());
         let added_count = document.groups.len() - index.groups_by_id.len();
@@ -95,6 +97,7 @@ impl GroupIndex {
             return Err("another group has the same group_key".to_owned());
         }
         (self.indexes_by_hash).insert(group.descriptor_hash, position as u32);
+        self.retired_count += usize::from(group.retired);
         match self.groups.get_mut(position) {
             Some(slot) => *slot = group,
             None => self.groups.push(group),

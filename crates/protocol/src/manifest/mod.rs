@@ -145,6 +145,11 @@ impl Manifest {
         Some(*self.index.indexes_by_hash.get(descriptor_hash)? as usize)
     }
 
+    /// Returns the number of groups that are not retired.
+    pub fn count_active_groups(&self) -> usize {
+        self.index.groups.len() - self.index.retired_count
+    }
+
     pub fn has_group_key(&self, group_key: &PublicKey) -> bool {
         self.index.group_keys.contains(group_key)
     }

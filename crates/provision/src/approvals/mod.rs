@@ -18,9 +18,11 @@ pub use self::{decisions::Decisions, review::Review};
 use crate::{
     Result,
     files::{Access, FILE_VERSION, lock_directories, read_optional_json, write_json},
+    map_in_parallel,
 };
 
 const MAX_APPROVALS_BYTES: u64 = 256 << 20;
+const MIN_GROUPS_PER_THREAD: usize = 8192;
 
 /// The name is approved with the key, because a signer's policy refers to requesters by name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -132,12 +134,14 @@ impl Approvals {
             (manifest.get_peer(&requester.key))
                 .is_some_and(|peer| peer.role == Role::Gateway && peer.name == requester.name)
         };
-        let mut reviews = Vec::new();
-        for entry in &document.groups {
-            let group = &manifest.get_groups()[&entry.id];
-            if group.descriptor.find_operator(operator_key).is_none() {
-                continue;
-            }
+        let signer_index = (manifest.get_peer(operator_key))
+            .filter(|peer| peer.role == Role::Signer)
+            .map(|peer| peer.index as u32);
+        let groups = Vec::from_iter(manifest.get_ordered_groups().iter().filter(|group| {
+            signer_index.is_some_and(|index| group.signer_indexes.contains(&index))
+        }));
+        map_in_parallel(&groups, MIN_GROUPS_PER_THREAD, |&group| {
+            let entry = &group.entry;
             let mut listed = Terms::default();
             if !entry.retired {
                 listed.formats.extend(&entry.formats);
@@ -151,9 +155,8 @@ impl Approvals {
             let approval = self.groups.get(&entry.group_key);
             let mut review = Review::new(group.clone(), listed, approval, is_gateway);
             review.known_rules = review.select_rules(&self.publishers);
-            reviews.push(review);
-        }
-        reviews
+            review
+        })
     }
 
     /// Adds `review.added` and removes `review.withdrawn`.

@@ -141,6 +141,11 @@ fn shared_groups_equal_those_that_are_resolved_again() {
         let json = serde_json::to_vec(shared.get_document()).unwrap();
         let expected = Manifest::from_json(&json).unwrap();
         assert_eq!(shared.get_digest(), expected.get_digest());
+        let active_groups = expected
+            .get_groups()
+            .values()
+            .filter(|group| !group.retired);
+        assert_eq!(shared.count_active_groups(), active_groups.count());
         let describe_groups = |manifest: &Manifest| {
             let groups = manifest.get_groups().values();
             let indexed = groups.map(|group| manifest.get_group_by_hash(&group.descriptor_hash));

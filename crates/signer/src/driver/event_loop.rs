@@ -121,6 +121,12 @@ impl EventLoop {
     pub fn apply_reload(&self, keyring: Keyring, policy: Policy) {
         self.update_state(|state, now| {
             state.environment.manifest = keyring.manifest.clone();
+            // The operator approves a new group just before its first request arrives.
+            let expected_at = (!keyring.unapproved_groups.is_empty()).then_some(now.monotonic);
+            state
+                .environment
+                .approvals_watch
+                .set_change_expected_at(expected_at);
             state.environment.hook_runner = policy.hook.clone().map(HookRunner::new);
             // The state machine queries the new hook for the rounds that were waiting.
             state.hook_queries = JoinSet::new();

@@ -15,10 +15,14 @@ use tokio::sync::Notify;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// With the reload, a change takes effect within a second.
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(900);
+/// While a change is expected, the interval is this fraction of the time for which it has been.
+const EXPECTED_CHANGE_DIVISOR: u32 = 32;
+const MIN_EXPECTED_CHANGE_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(super) struct FileWatch {
     files: Vec<(PathBuf, Option<FileVersion>)>,
     polled_at: Duration,
+    change_expected_at: Option<Duration>,
     changed: Arc<Notify>,
 }
 
@@ -39,13 +43,25 @@ impl FileWatch {
         Self {
             files: files.collect(),
             polled_at: Duration::ZERO,
+            change_expected_at: None,
             changed,
         }
     }
 
+    /// With a time, the polls are frequent from then on, and slow down to the usual pace.
+    pub fn set_change_expected_at(&mut self, time: Option<Duration>) {
+        self.change_expected_at = time;
+    }
+
     /// Returns the time by which it must be called again.
     pub fn poll_files(&mut self, now: Duration) -> Duration {
-        if now >= self.polled_at + MIN_POLL_INTERVAL {
+        let limit_interval = |interval: Duration, polled_at: Duration| {
+            self.change_expected_at.map_or(interval, |time| {
+                (polled_at.saturating_sub(time) / EXPECTED_CHANGE_DIVISOR)
+                    .clamp(MIN_EXPECTED_CHANGE_INTERVAL, interval)
+            })
+        };
+        if now >= self.polled_at + limit_interval(MIN_POLL_INTERVAL, self.polled_at) {
             self.polled_at = now;
             for (path, version) in &mut self.files {
                 let previous = std::mem::replace(version, get_version(path));
@@ -54,7 +70,7 @@ impl FileWatch {
                 }
             }
         }
-        self.polled_at + MAX_POLL_INTERVAL
+        self.polled_at + limit_interval(MAX_POLL_INTERVAL, self.polled_at)
     }
 }
 

@@ -3,7 +3,7 @@
 //! A delivered edition and a change of the approvals can each revoke a requester. Neither depends
 //! on any other file: for one that is invalid, the last valid content stays in force.
 
-use std::{collections::HashSet, fs::File, sync::Arc};
+use std::{fs::File, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use frostproof_protocol::{Manifest, SigningKey, get_public_key};
@@ -14,7 +14,7 @@ use frostproof_provision::{
 };
 use prometheus_client::metrics::counter::Counter;
 
-use crate::{Config, Keyring, Policy};
+use crate::{Config, Keyring, Policy, keyring::Memberships};
 
 #[derive(Clone, Copy)]
 pub(super) enum ReloadCause {
@@ -29,8 +29,8 @@ pub(super) struct KeyringLoader {
     /// Its `policy` is the one in force.
     config: Config,
     operator_key: SigningKey,
-    /// Those that the keyring in force has verified. They match every later edition.
-    shares: Vec<SecretShare>,
+    /// Those of the keyring in force. Their shares match every later edition.
+    memberships: Memberships,
     approvals: Approvals,
     /// The edition in force, while it cannot be written to `data_dir`.
     unsaved_edition: Option<Arc<Manifest>>,
@@ -47,7 +47,7 @@ impl KeyringLoader {
         let mut loader = Self {
             operator_key: load_signing_key(&config.key_file)?,
             config,
-            shares: Vec::new(),
+            memberships: Memberships::new(),
             approvals: Approvals::default(),
             unsaved_edition: None,
             is_memory_only: false,
@@ -154,7 +154,7 @@ impl KeyringLoader {
         };
         (self.config.policy, self.approvals) = (policy, approvals);
         self.has_unread_file = false;
-        self.keep_verified_shares(shares, &keyring);
+        self.memberships = keyring.memberships.clone();
         Ok(keyring)
     }
 
@@ -189,7 +189,7 @@ impl KeyringLoader {
 
     /// Fails if nothing has changed, since a reload interrupts the policy hook's processes.
     fn retry_files(&mut self, current: &Arc<Manifest>) -> Result<Keyring> {
-        let (shares, approvals) = (self.shares.clone(), self.approvals.clone());
+        let (shares, approvals) = (self.list_verified_shares(), self.approvals.clone());
         let keyring = match self.unsaved_edition.clone() {
             Some(edition) => self.load_edition(&ManifestUpdate {
                 current: current.clone(),
@@ -199,7 +199,9 @@ impl KeyringLoader {
             None => self.join_valid_files(current.clone())?,
         };
         ensure!(
-            !self.needs_retry() || shares != self.shares || approvals != self.approvals,
+            !self.needs_retry()
+                || shares != self.list_verified_shares()
+                || approvals != self.approvals,
             "shares_file, approvals_file or data_dir is still unusable"
         );
         Ok(keyring)
@@ -215,18 +217,17 @@ impl KeyringLoader {
         }
         let load_shares = || {
             let shares = load_key_shares(&self.config.shares_file)?;
-            let keyring = self.build_keyring(manifest.clone(), &shares, &self.approvals)?;
-            anyhow::Ok((shares, keyring))
+            self.build_keyring(manifest.clone(), &shares, &self.approvals)
         };
         match load_shares() {
-            Ok((shares, keyring)) => {
-                self.keep_verified_shares(shares, &keyring);
+            Ok(keyring) => {
+                self.memberships = keyring.memberships.clone();
                 Ok(keyring)
             }
             Err(error) => {
                 self.report_error(&error, "the shares");
                 self.has_unread_file = true;
-                self.build_keyring(manifest, &self.shares, &self.approvals)
+                self.build_keyring(manifest, &self.list_verified_shares(), &self.approvals)
             }
         }
     }
@@ -237,20 +238,19 @@ impl KeyringLoader {
         shares: &[SecretShare],
         approvals: &Approvals,
     ) -> Result<Keyring> {
-        Keyring::new(manifest, self.operator_key.clone(), shares, approvals).with_context(|| {
-            let manifest = self.config.manifest.display();
-            let shares_file = self.config.shares_file.display();
-            format!("key_file or shares_file {shares_file} does not match manifest {manifest}")
-        })
+        let operator_key = self.operator_key.clone();
+        Keyring::with_previous(manifest, operator_key, shares, approvals, &self.memberships)
+            .with_context(|| {
+                let manifest = self.config.manifest.display();
+                let shares_file = self.config.shares_file.display();
+                format!("key_file or shares_file {shares_file} does not match manifest {manifest}")
+            })
     }
 
-    fn keep_verified_shares(&mut self, mut shares: Vec<SecretShare>, keyring: &Keyring) {
-        let group_keys: HashSet<_> = (keyring.memberships.values())
-            .filter(|membership| membership.key_share.is_some())
-            .map(|membership| membership.group.descriptor.group_key)
-            .collect();
-        shares.retain(|share| group_keys.contains(&share.group_key));
-        self.shares = shares;
+    fn list_verified_shares(&self) -> Vec<SecretShare> {
+        (self.memberships.values())
+            .filter_map(|membership| membership.verified_share.clone())
+            .collect()
     }
 
     fn report_error(&self, error: &anyhow::Error, kept_state: &str) {

@@ -105,7 +105,10 @@ mod tests {
             let mut round = verification.batch.unwrap().rounds.remove(0);
             let sent_package = round.package.clone();
             let membership = keyring.memberships.get_mut(&request.descriptor_hash);
-            inject_fault(&mut round, membership.unwrap());
+            inject_fault(
+                &mut round,
+                membership.and_then(std::sync::Arc::get_mut).unwrap(),
+            );
             let result = create_envelopes(&keyring, vec![(&round, nonce)]).remove(0);
             let verdicts = result.map(|envelope| {
                 [sent_package, round.package].map(|package| {

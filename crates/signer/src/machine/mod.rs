@@ -337,9 +337,8 @@ impl Signer {
         self.advance_time(now);
         // These were approved under the previous keyring, which has their key shares.
         self.sign_approved_rounds();
-        let added_groups = (keyring.memberships.keys())
-            .filter(|hash| !self.keyring.memberships.contains_key(hash));
-        self.evidence_sync.retry_rejected(added_groups.copied());
+        let added_groups = keyring.list_added_groups(&self.keyring);
+        self.evidence_sync.retry_rejected(added_groups.into_iter());
         let is_retired = |peer: &PublicKey| !keyring.coordinators.contains_key(peer);
         while let Some(peer) = self.links.keys().copied().find(is_retired) {
             self.end_link(&peer);

@@ -64,8 +64,8 @@ pub fn check_edition(arguments: &Arguments) -> Result<()> {
     let conclusion = match (key, &arguments.key_file, &arguments.shares_file) {
         (Some(key), Some(key_file), Some(shares_file)) => {
             let shares = load_key_shares(shares_file)?;
-            let (signer, _) =
-                check_own_shares(&manifest, &key, &shares, &[]).with_context(get_path)?;
+            let (signer, _) = check_own_shares(&manifest, &key, &shares, &[], &Default::default())
+                .with_context(get_path)?;
             let path = (arguments.approvals_file.clone())
                 .unwrap_or_else(|| Approvals::get_default_path(key_file));
             let mut reviews = Approvals::load(&path)?.review_terms(&manifest, &key);

@@ -77,6 +77,11 @@ impl Arguments {
         let joined_groups = find_groups(manifest, "--join-group", &self.joined_groups)?;
         let operator_key = get_public_key(&key);
         let mut accepted_hashes = self.list_enrolled_hashes(manifest, &operator_key)?;
+        // The run that enrolled in a group has checked its share, and so does the signer.
+        let checked_hashes = match &published {
+            Some(extract) if extract.is_incremental => accepted_hashes.clone(),
+            _ => HashSet::new(),
+        };
         // The registry may hold an enrollment in any accepted group, and an extract does not show that.
         accepted_hashes.extend(self.list_accepted_hashes(&approvals, &operator_key)?);
         self.record_skipped_groups(&self.find_skipped_groups(manifest, &accepted_hashes)?)?;
@@ -89,6 +94,7 @@ impl Arguments {
             &shares,
             &skipped_groups,
             accepted_hashes,
+            &checked_hashes,
         )
         .with_context(|| self.manifest.display().to_string())?;
         self.approve_terms(reviews, &file.enrollment.body)?;
@@ -115,6 +121,8 @@ impl Arguments {
                 self.output.display()
             );
         }
+        // The process ends, and freeing a large extract takes longer than the upload.
+        std::mem::forget((published, approvals));
         Ok(())
     }
 

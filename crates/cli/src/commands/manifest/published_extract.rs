@@ -27,7 +27,7 @@ pub struct ExtractFiles<'a> {
 
 pub struct PublishedExtract {
     pub manifest: Manifest,
-    is_incremental: bool,
+    pub is_incremental: bool,
     /// The edition in [`ExtractFiles::copy_directory`].
     copied: Option<Manifest>,
 }

@@ -156,6 +156,7 @@ pub async fn enroll_signer(cluster: &TestCluster, node: &Node) -> Result<()> {
         &shares,
         &[],
         Default::default(),
+        &Default::default(),
     )?;
     Ok(client.upload_enrollment(&file.enrollment).await?)
 }
