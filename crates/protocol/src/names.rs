@@ -60,14 +60,56 @@ impl fmt::Debug for Name {
     }
 }
 
+fn read_name<R: io::Read>(
+    reader: &mut R,
+    parse: fn(&str) -> Result<Name, NameError>,
+) -> io::Result<Name> {
+    // One more byte than a valid name has, so that a longer one is reported like any other.
+    let mut buffer = [0; MAX_NAME_BYTES + 1];
+    let length = (u32::deserialize_reader(reader)? as usize).min(buffer.len());
+    reader.read_exact(&mut buffer[..length])?;
+    let text = str::from_utf8(&buffer[..length]).map_err(io::Error::other)?;
+    parse(text).map_err(io::Error::other)
+}
+
 impl BorshDeserialize for Name {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        // One more byte than a valid name has, so that a longer one is reported like any other.
-        let mut buffer = [0; MAX_NAME_BYTES + 1];
-        let length = (u32::deserialize_reader(reader)? as usize).min(buffer.len());
-        reader.read_exact(&mut buffer[..length])?;
-        let text = str::from_utf8(&buffer[..length]).map_err(io::Error::other)?;
-        text.parse().map_err(io::Error::other)
+        read_name(reader, str::parse)
+    }
+}
+
+/// Decodes a name that recurs throughout a document, so that its copies share one allocation.
+pub(crate) mod interned {
+    use std::cell::RefCell;
+
+    use foldhash::HashSet;
+
+    use super::*;
+
+    const MAX_INTERNED_COUNT: usize = 1 << 14;
+
+    thread_local!(static NAMES: RefCell<HashSet<Name>> = RefCell::default());
+
+    fn intern_name(text: &str) -> Result<Name, NameError> {
+        NAMES.with_borrow_mut(|names| {
+            if let Some(name) = names.get(text) {
+                return Ok(name.clone());
+            }
+            if names.len() == MAX_INTERNED_COUNT {
+                names.clear();
+            }
+            let name: Name = text.parse()?;
+            names.insert(name.clone());
+            Ok(name)
+        })
+    }
+
+    pub fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Name> {
+        read_name(reader, intern_name)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Name, D::Error> {
+        intern_name(&<String as Deserialize>::deserialize(deserializer)?).map_err(de::Error::custom)
     }
 }
 

@@ -6,10 +6,8 @@
 use std::{
     collections::BTreeMap,
     fs,
-    io::{self, Write},
-    os::unix::fs::FileExt,
+    io::{BufReader, Read, Write},
     path::{Path, PathBuf},
-    sync::Mutex,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -22,7 +20,6 @@ use crate::{
     MAX_MANIFEST_BYTES, Result,
     error::{ResultExt, ensure},
     files::{Access, read_file, replace_file, replace_file_with},
-    map_in_parallel,
 };
 
 pub const CHANGES_FILE_NAME: &str = "edition.changes";
@@ -31,8 +28,7 @@ const SNAPSHOT_EXTENSION: &str = "snapshot";
 const COMPACTION_RATIO: u64 = 64;
 /// A smaller write costs only its fsync.
 const MIN_COMPACTION_BYTES: u64 = 64 << 10;
-const CHUNK_BYTES: usize = 1 << 20;
-const MIN_CHUNKS_PER_THREAD: usize = 8;
+const CHUNK_BYTES: usize = 256 << 10;
 
 /// An encoded [`EditionChange`], and the digests of the editions before and after it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -123,7 +119,10 @@ impl EditionCopy {
 
     fn load_prefix(&self, directory: &Path, change_count: usize) -> Result<Manifest> {
         let path = get_snapshot_path(directory, self.snapshot_digest);
-        let snapshot = EditionChange::decode(&read_snapshot(&path).with_path(&path)?);
+        let file = fs::File::open(&path)
+            .with_path(&path)?
+            .take(MAX_MANIFEST_BYTES);
+        let snapshot = EditionChange::read_from(BufReader::with_capacity(CHUNK_BYTES, file));
         let changes = &self.changes[..change_count];
         let manifest = (snapshot.and_then(|snapshot| snapshot.apply(None)))
             .and_then(|document| ChainedChange::apply_all(changes, document))
@@ -219,19 +218,6 @@ impl EditionCopy {
             }
         }
     }
-}
-
-/// One thread would take longer to copy a large snapshot than all take to decode it.
-fn read_snapshot(path: &Path) -> io::Result<Vec<u8>> {
-    let file = fs::File::open(path)?;
-    let mut bytes = vec![0; file.metadata()?.len().min(MAX_MANIFEST_BYTES) as usize];
-    let chunks = Vec::from_iter(bytes.chunks_mut(CHUNK_BYTES).map(Mutex::new).enumerate());
-    let results = map_in_parallel(&chunks, MIN_CHUNKS_PER_THREAD, |(index, chunk)| {
-        let mut chunk = chunk.lock().expect("only this thread takes the lock");
-        file.read_exact_at(&mut chunk, (index * CHUNK_BYTES) as u64)
-    });
-    results.into_iter().collect::<io::Result<()>>()?;
-    Ok(bytes)
 }
 
 fn get_snapshot_path(directory: &Path, digest: Hash) -> PathBuf {

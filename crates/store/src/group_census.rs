@@ -190,12 +190,13 @@ impl StoreReader {
         counts
     }
 
-    /// Does the work that the next count would do for `manifest`.
-    pub fn update_census(&self, manifest: &Arc<Manifest>) {
+    /// Returns [`Self::get_unenrolled_mask_if_ready`] for each group that is not retired, by group index.
+    pub fn list_unenrolled_masks(&self, manifest: &Arc<Manifest>) -> Vec<u64> {
         let census = self.lock().enrollments.census.clone();
         let mut census = census.lock().expect("counting does not panic");
         let offline_names = census.offline_names.clone();
         census.update(self, manifest, offline_names);
+        census.unenrolled_masks.clone()
     }
 
     /// Returns how many groups the last count has read, apart from those with an exclusion or a stall.

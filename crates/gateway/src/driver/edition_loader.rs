@@ -235,7 +235,7 @@ impl EditionLoader {
         }
         // Otherwise the first request or status call would index the enrollments.
         let (reader, indexed) = (self.reader.clone(), manifest.clone());
-        tokio::task::spawn_blocking(move || reader.update_census(&indexed));
+        tokio::task::spawn_blocking(move || reader.list_unenrolled_masks(&indexed));
         self.publisher.set_committed_edition(
             &manifest,
             edition.signatures.json,

@@ -121,33 +121,29 @@ impl SpareMemberTask {
 /// Also returns the unavailable members of the groups with the fewest spare ones.
 fn compare_groups(
     reader: &StoreReader,
-    manifest: &Manifest,
+    manifest: &Arc<Manifest>,
     outages: &SettledOutages,
 ) -> io::Result<(Vec<SpareReport>, Vec<UnavailableMember>)> {
     let reported_masks = reader.read_unavailable_masks()?;
     let (mut reports, mut affected_groups) = (Vec::new(), Vec::new());
-    for group in manifest
-        .get_groups()
-        .values()
-        .filter(|group| !group.retired)
-    {
+    let groups = (manifest.get_ordered_groups().iter()).zip(reader.list_unenrolled_masks(manifest));
+    for (group, unenrolled_mask) in groups.filter(|(group, _)| !group.retired) {
         let reported_mask = reported_masks.get(group.get_id()).copied().unwrap_or(0);
         let excluded_mask = reader.get_excluded_mask(&group.descriptor_hash);
-        let get_unenrolled_mask = || reader.get_unenrolled_mask_if_ready(manifest, group);
-        let report =
-            outages.create_report(group, excluded_mask, reported_mask, get_unenrolled_mask);
+        let report = outages.create_report(group, excluded_mask, reported_mask, || unenrolled_mask);
         let mask = report
             .as_ref()
             .map_or(reported_mask, |report| report.unavailable_mask);
         if mask != 0 {
             affected_groups.push((
-                count_spare_members(group, mask | get_unenrolled_mask()),
+                count_spare_members(group, mask | unenrolled_mask),
                 group,
                 mask,
             ));
         }
         reports.extend(report);
     }
+    reports.sort_by(|left, right| left.group.cmp(&right.group));
     let weakest_groups = (affected_groups.into_iter())
         .k_smallest_by_key(MAX_NAMED_COUNT, |(spare_count, group, _)| {
             (*spare_count, group.get_id().clone())

@@ -1,7 +1,12 @@
 //! The difference between two editions, or between two extracts. Files, the log and links all carry
 //! it, and a whole document is its difference from an empty one. See `journal/incremental-editions.md`.
 
-use std::{cell::LazyCell, collections::HashMap};
+use std::{
+    cell::LazyCell,
+    collections::HashMap,
+    io::{self, BufRead},
+    ops::Range,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Bytes, BytesMut};
@@ -12,7 +17,9 @@ use super::{
 };
 use crate::{Name, map_in_parallel, wire::encode_message};
 
-const MIN_BYTES_PER_THREAD: usize = 4 << 20;
+/// Entries are read in batches of this size, and each batch is decoded on all cores.
+const BATCH_BYTES: usize = 16 << 20;
+const MIN_BYTES_PER_THREAD: usize = 1 << 20;
 
 /// It does not name its base. Only the digest of the result shows that it was applied to the right one.
 #[derive(Clone, Debug)]
@@ -101,19 +108,43 @@ impl EditionChange {
         (self.into_chunks(usize::MAX).next()).expect("the header is not empty")
     }
 
-    pub fn decode(mut bytes: &[u8]) -> Result<Self, ManifestError> {
+    pub fn decode(bytes: &[u8]) -> Result<Self, ManifestError> {
+        Self::read_from(bytes)
+    }
+
+    /// Reads `reader` to its end, and holds only a part of its bytes at a time.
+    pub fn read_from(mut reader: impl BufRead) -> Result<Self, ManifestError> {
         let (header, [requesters, signers, groups]): (Header, [Vec<Splice>; 3]) =
-            BorshDeserialize::deserialize(&mut bytes).map_err(create_error)?;
+            BorshDeserialize::deserialize_reader(&mut reader).map_err(create_error)?;
+        let mut buffer = Vec::new();
         let change = Self {
             header,
-            requesters: ListChange::decode(requesters, &mut bytes)?,
-            signers: ListChange::decode(signers, &mut bytes)?,
-            groups: ListChange::decode(groups, &mut bytes)?,
+            requesters: ListChange::read_from(requesters, &mut reader, &mut buffer)?,
+            signers: ListChange::read_from(signers, &mut reader, &mut buffer)?,
+            groups: ListChange::read_from(groups, &mut reader, &mut buffer)?,
         };
-        match bytes.len() {
-            0 => Ok(change),
-            count => Err(create_error(format_args!("{count} bytes follow its end"))),
+        match reader.fill_buf().map_err(create_error)? {
+            [] => Ok(change),
+            _ => Err(create_error("further bytes follow its end")),
         }
+    }
+}
+
+/// Appends the next entry's encoding to `buffer`, which grows only by bytes that have arrived.
+fn read_entry(reader: &mut impl BufRead, buffer: &mut Vec<u8>) -> io::Result<Range<usize>> {
+    let (start, length) = (buffer.len(), u32::deserialize_reader(reader)? as usize);
+    while buffer.len() < start + length {
+        let bytes = reader.fill_buf()?;
+        let count = bytes.len().min(start + length - buffer.len());
+        buffer.extend_from_slice(&bytes[..count]);
+        reader.consume(count);
+        if count == 0 {
+            break;
+        }
+    }
+    match length > 0 && buffer.len() == start + length {
+        true => Ok(start..buffer.len()),
+        false => Err(io::Error::other("an entry is truncated")),
     }
 }
 
@@ -187,25 +218,31 @@ impl<T: PartialEq + BorshSerialize + BorshDeserialize + Send + Sync> ListChange<
         (self.inserted.into_iter()).map(|record| encode_message(&*record))
     }
 
-    fn decode(splices: Vec<Splice>, bytes: &mut &[u8]) -> Result<Self, ManifestError> {
-        let mut take_entry = || {
-            let length = u32::deserialize(bytes).ok().filter(|length| *length > 0)?;
-            bytes.split_off(..length as usize)
-        };
-        let encodings: Vec<&[u8]> = (splices.iter().flat_map(|splice| 0..splice.inserted_count))
-            .map(|_| take_entry().ok_or_else(|| create_error("an entry is truncated")))
-            .collect::<Result<_, _>>()?;
-        let decode_record =
-            |bytes: &&[u8]| Record::decode(bytes).map_err(|error| error.to_string());
-        let size_bytes: usize = encodings.iter().map(|bytes| bytes.len()).sum();
-        let min_record_count = encodings
-            .len()
-            .div_ceil(size_bytes / MIN_BYTES_PER_THREAD + 1);
-        let inserted = map_in_parallel(&encodings, min_record_count, decode_record);
-        let inserted = inserted.into_iter().collect::<Result<_, _>>();
-        Ok(Self {
-            splices,
-            inserted: inserted.map_err(create_error)?,
-        })
+    fn read_from(
+        splices: Vec<Splice>,
+        reader: &mut impl BufRead,
+        buffer: &mut Vec<u8>,
+    ) -> Result<Self, ManifestError> {
+        let mut remaining_count: u64 = (splices.iter())
+            .map(|splice| u64::from(splice.inserted_count))
+            .sum();
+        let mut inserted = Vec::new();
+        while remaining_count > 0 {
+            buffer.clear();
+            let mut ranges = Vec::new();
+            while remaining_count > 0 && buffer.len() < BATCH_BYTES {
+                ranges.push(read_entry(reader, buffer).map_err(create_error)?);
+                remaining_count -= 1;
+            }
+            let min_record_count = ranges
+                .len()
+                .div_ceil(buffer.len() / MIN_BYTES_PER_THREAD + 1);
+            for record in map_in_parallel(&ranges, min_record_count, |range| {
+                Record::decode(&buffer[range.clone()]).map_err(|error| error.to_string())
+            }) {
+                inserted.push(record.map_err(create_error)?);
+            }
+        }
+        Ok(Self { splices, inserted })
     }
 }

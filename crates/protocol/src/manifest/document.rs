@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::Record;
-use crate::{Enrollment, Format, Identifier, Name, PayloadLimit, Point, PublicKey, Signed};
+use crate::{
+    Enrollment, Format, Identifier, Name, PayloadLimit, Point, PublicKey, Signed, names::interned,
+};
 
 pub const MANIFEST_VERSION: u32 = 1;
 
@@ -104,6 +106,8 @@ pub struct GroupEntry {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MemberEntry {
+    #[borsh(deserialize_with = "interned::deserialize_reader")]
+    #[serde(deserialize_with = "interned::deserialize")]
     pub signer: Name,
     pub identifier: Identifier,
     pub verifying_share: Point,
