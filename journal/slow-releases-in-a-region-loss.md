@@ -3,7 +3,7 @@
 **Symptom.** In both [runs on separate machines](three-regions-on-separate-machines.md), four or more of 30 releases of 500 packages took 4 to 5.2 s, against a median of 0.7 to 0.9 s.
 
 **Cause.** The time is in the client's HTTP connection, and not in scheduling. Each release came from a new client. With its own region lost, it sent the batch to the first URL, 90 ms away, and TCP's receive windows stayed near 90 kB in both directions.
-The test machines' MTU of 60,000 causes about half of the time. It is not fixed.
+The test machines' MTU of 60,000 causes about half of the time. A new client [now waits for the nearest gateway](degraded-regions.md).
 
 ## Wrong guesses
 
@@ -49,7 +49,7 @@ The load came from the lab, which shares the Rust client's failover but has its 
 
 ## Options
 
-None was built. None touches the coordinator, so none affects P4 or P6.
+The first was built later. None touches the coordinator, so none affects P4 or P6.
 
 | option | gain | cost |
 | --- | --- | --- |

@@ -1,0 +1,68 @@
+# Where a lost or degraded region's time went
+
+**Problem.** In `region-wave`, a degraded region [added 1,756 ms](where-the-time-goes-with-batches.md) and left the p99 133 ms above the floor. A lost one added 986 ms and left it 223 ms above. The limits are 1,000 and 60.
+
+**Method.** One fault at a time, with 1,000 signers in 1,600 groups at 400 requests/s on 12 CPUs. Each slow request was joined with its attempts, its members' shares, and the pauses and behaviors in force.
+Compilers kept the rest of the machine busy, which raised the median above the floor from 8 to between 11 and 43 ms. So the traces show causes, and the figures only a direction.
+
+## Causes
+
+| seen in the traces | cause | change |
+| --- | --- | --- |
+| The next leader's coordinator selected members of the degraded region for seconds. | It pings all signers when a gateway falls silent. But a gateway awaits each pong, so the gaps grew from 60 to 160 and then 260 ms. The failure detector doubled its timeout at the first, and never saw the second. | A ping is overdue against the median gap. |
+| It did so even after those pings. | A member's latency is the median of eight samples, which one pong does not move. | A late pong is the member's latency until a pong or share is on time. One further ping at once tells a pause from a longer path. |
+| It still did. | The late pongs arrive in a row. They filled the window of the common queueing delay, so the margin grew until they were no longer late, and retries took 400 ms. | A late pong is no sample. |
+| Extra sets had members at 260 and 140 ms. | They took any member outside the first set. | They take none that saves less than half a timeout over a retry. |
+| For 1.2 s, all requests took 140 ms more. | A few late results demoted the region's only coordinator in favor of those in another region. | A result is late only by what exceeds that detour. |
+| Hedged calls ended 140 to 280 ms after their results. | A call whose command was a duplicate passed a new read barrier. | Its own commit serves as the barrier. |
+| The first dispatches waited 20 to 60 ms. | The new leader awaited retained requests from coordinators that were further away than that. | It skips those. |
+| A paused member cost 400 ms in the new leader's backlog. | Only releases shortened the timeouts of a round's last members. | Single requests do too. |
+
+The second and third rows were wrong guesses in turn: each change alone left the same members selected.
+
+## Each change by itself
+
+One program with temporary switches, one run each, in milliseconds.
+
+| fault | program | added wait | for new clients | p50 above the floor | p99 above it |
+| --- | --- | --- | --- | --- | --- |
+| degraded | before | 1,430 | 1,129 | 29 | 221 |
+| | all changes | 1,156; 1,196 | 1,037; 1,018 | 27; 14 | 98; 79 |
+| | without late pongs | 1,391 | 1,117 | 29 | 119 |
+| | with the barrier | 1,394 | 1,142 | 27 | 165 |
+| lost | before | 1,604 | 1,019 | 44 | 151 |
+| | all changes | 1,212 | 794 | 17 | 103 |
+| | without the detour | 1,063 | 811 | 27 | 98 |
+
+The runs without the shorter timeouts, and without the rules for extra sets and retained requests, met stalls of the machine of over a second. So those three gains are not measured, and the detour's did not show in this run.
+
+A new client's large batch now waits for the first gateway that is ready, as [proposed](slow-releases-in-a-region-loss.md#options). In virtual time it goes to the gateway at 60 ms only, and not to the first URL. It was not timed on real packets.
+
+## What stops the rest
+
+**The added wait of a degraded region.** The leader transfers at 390 ms, its notice arrives at 525, and the successor leads at 830. A request from just before the fault then needs a signature and a commit, which makes 890 ms of added wait at best.
+The backlog's CPU time adds 60 to 100, and among its hundreds of requests one always meets a member that has just paused or that withholds shares, which adds another 200 to 300. P4 allows those requests no covering sets.
+
+| second design, on paper only | gain | why it was not built |
+| --- | --- | --- |
+| Confirm a step in the round trip sooner | 70 ms: the whole round trip shows only at 310 | It makes [needless transfers](elections-at-saturation.md) likelier. |
+| The successor campaigns without the notice | 115 ms | Its log would be behind the voters', unless they refused the old leader's entries. |
+| The outgoing leader dispatches to its successor's coordinator | About 100 ms, after which the requests that it never accepted decide | One more path, and still above the limit. |
+| Treat the first gap as a loss | 280 ms | A retransmission looks the same, and half of the step does not yet make another region better. |
+
+**The p99.** About 0.9% of the requests meet a paused or withholding member that no set omits, since a group has few spare members without the region. Each costs a second round trip of 80 ms.
+And in a group whose ten fastest members include a cheater or a withholder, every request needs a member at 140 ms. That alone is 60 ms above the floor, which ignores cheaters.
+
+## The requests with no known event
+
+The slowest 1% of `zone-loss-wave` had 75 requests that waited for a second attempt without a known event. The script did not count a signer's pause as one. In a full-size run, 0.56% of all requests were over 120 ms after an attempt that met a pause,
+and 0.14% after a withheld or invalid share. The script now names pauses. That run's machine was too busy to tune the covering sets.
+
+## Exclusions beside a paused member
+
+An exclusion still waits up to 4 s if a member of its only proof's round is paused, since that member may hold a second header (P6). Four of eleven runs with one seed had an exclusion of over 3.5 s. The coordinators omit the accused meanwhile, so no request waits for it.
+
+| option | why it was not built |
+| --- | --- |
+| A further round with the cheater and members that have just answered, for a better proof | A covering set has usually finished the request by then. If the member pauses after its share, the case is already open, and P4 forbids selecting the accused. It takes over three round trips, and a cheater may answer it honestly. |
+| A member's share of the same package counts as its answer | [It weakens P6](bound-rounds.md), and misses a member that paused before its share. |
