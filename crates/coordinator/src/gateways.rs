@@ -7,14 +7,14 @@ use std::{
     time::Duration,
 };
 
+use frostproof_flow::COORDINATOR_HEARTBEAT_INTERVAL;
 use frostproof_protocol::{
     PublicKey, RequestId, RequesterSignature,
-    wire::{COORDINATOR_STATUS_INTERVAL_MS, CoordinatorToGateway, Credit, Dispatch, SlowSigner},
+    wire::{CoordinatorToGateway, Credit, Dispatch, SlowSigner},
 };
 
 use crate::Output;
 
-pub const STATUS_INTERVAL: Duration = Duration::from_millis(COORDINATOR_STATUS_INTERVAL_MS);
 /// How long results and requests wait for a new leader. After a longer outage, one more signing
 /// round makes no difference to a client.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -148,7 +148,7 @@ impl Gateways {
     }
 
     pub fn send_status(&mut self, now: Duration, ready_signer_count: u32) {
-        self.next_status_at = now + STATUS_INTERVAL;
+        self.next_status_at = now + COORDINATOR_HEARTBEAT_INTERVAL;
         let status = CoordinatorToGateway::Status {
             ready_signer_count,
             credit: self.credit,

@@ -5,13 +5,11 @@
 
 use std::time::Duration;
 
+use frostproof_flow::MAX_RECONNECT_BACKOFF;
 use frostproof_protocol::Manifest;
 
 use crate::signers::Signers;
 
-/// If no group can sign, the warm-up ends this long after the last new signer. A signer redials a
-/// restarted coordinator sooner.
-const MAX_QUIET_TIME: Duration = Duration::from_secs(2);
 const GROUP_SAMPLE_SIZE: usize = 1024;
 
 #[derive(Default)]
@@ -30,19 +28,20 @@ impl WarmUp {
     }
 
     /// Call it with each heartbeat. The fewer groups lack members, the shorter is the pause in new
-    /// signers that ends the warm-up.
+    /// signers that ends the warm-up. If none can sign, that is a signer's whole backoff.
     pub fn update_state(&mut self, now: Duration, manifest: &Manifest, signers: &Signers) {
         if self.is_over {
             return;
         }
         if signers.get_ready_count() == 0 {
             // An operator may start the first signer only once the coordinator is ready.
-            self.is_warm = now >= MAX_QUIET_TIME;
+            self.is_warm = now >= MAX_RECONNECT_BACKOFF;
         } else {
             if signers.get_ready_count() > self.max_ready_count {
                 (self.max_ready_count, self.last_signer_at) = (signers.get_ready_count(), now);
             }
-            let quiet_time = MAX_QUIET_TIME.mul_f32(estimate_blocked_fraction(manifest, signers));
+            let quiet_time =
+                MAX_RECONNECT_BACKOFF.mul_f32(estimate_blocked_fraction(manifest, signers));
             self.is_over = now >= self.last_signer_at + quiet_time;
             self.is_warm = self.is_over;
         }

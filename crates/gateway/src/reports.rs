@@ -3,6 +3,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use frostproof_flow::{WIDE_AREA_ROUND_TRIP, compute_reconnect_time};
 use frostproof_protocol::{
     MAX_MEMBER_COUNT, MemberIndex, Name, PublicKey,
     wire::{CoordinatorToGateway, DeclineReason, MAX_SLOW_SIGNER_COUNT, SlowSigner},
@@ -18,9 +19,10 @@ const MAX_STALLED_GROUP_COUNT: usize = 1024;
 const MIN_STALL_TIME: Duration = Duration::from_secs(5);
 /// The link of a stopped process stays open, but its heartbeats end.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
-/// Outlasts a dialer's longest backoff and its handshake. For this long after a node's start or
-/// return, its lack of a link or a reply says nothing about the peer.
-pub(crate) const RECONNECT_PERIOD: Duration = Duration::from_secs(5);
+/// For this long after a node's start or return, its lack of a link or a reply says nothing about the
+/// peer. A false report raises an alert, so it allows for three times the usual round trip.
+pub(crate) const RECONNECT_PERIOD: Duration =
+    compute_reconnect_time(WIDE_AREA_ROUND_TRIP.saturating_mul(3));
 
 #[derive(Default)]
 pub(crate) struct Reports {

@@ -53,7 +53,7 @@ impl Default for LinkOptions {
             max_pending_handshakes: 2048,
             max_links_per_peer: 16,
             min_reconnect_backoff: Duration::from_millis(50),
-            max_reconnect_backoff: Duration::from_secs(2),
+            max_reconnect_backoff: frostproof_flow::MAX_RECONNECT_BACKOFF,
             address_directory: None,
         }
     }

@@ -5,10 +5,7 @@
 
 use std::time::Duration;
 
-use crate::gateways::STATUS_INTERVAL;
-
-/// A gap in a peer's messages that scheduling delays rarely cause. Gateways allow coordinators the same.
-pub const SILENCE_TIMEOUT: Duration = STATUS_INTERVAL.saturating_mul(3);
+pub use frostproof_flow::SILENCE_TIMEOUT;
 
 #[derive(Default)]
 pub struct Reachability {

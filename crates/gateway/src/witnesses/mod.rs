@@ -11,6 +11,7 @@ mod tests;
 
 use std::{sync::Arc, time::Duration};
 
+use frostproof_flow::{WIDE_AREA_ROUND_TRIP, compute_reconnect_time};
 use frostproof_protocol::{
     EditionHeader, Group, Manifest, PublicKey, Signed, SigningKey, get_public_key,
     wire::{Checkpoint, CheckpointRecord, MAX_HEADER_BYTES, WitnessMessage},
@@ -22,8 +23,9 @@ pub use self::reports::Claim;
 pub use self::schedule::CHECKPOINT_INTERVAL;
 use self::{reports::Reports, schedule::Schedule};
 
-/// A signer's longest reconnect backoff, and a handshake.
-pub const WITNESS_TIMEOUT: Duration = Duration::from_secs(4);
+/// A witness that misses it goes unheard, so it allows for twice the usual round trip.
+pub const WITNESS_TIMEOUT: Duration =
+    compute_reconnect_time(WIDE_AREA_ROUND_TRIP.saturating_mul(2));
 
 /// What decides whether a checkpoint is valid, and who has to report.
 pub struct WitnessEdition {

@@ -10,9 +10,6 @@ use crate::{
     RequesterSignature, Signature, Signed, Statement, Transcript,
 };
 
-/// How often a coordinator sends [`CoordinatorToGateway::Status`] to each gateway.
-pub const COORDINATOR_STATUS_INTERVAL_MS: u64 = 20;
-
 /// The most attempts that one [`CoordinatorToGateway::Signed`] describes.
 pub const MAX_ATTEMPT_SUMMARY_COUNT: usize = 16;
 

@@ -3,14 +3,14 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use frostproof_flow::{FailureDetector, ObserverClock};
+use frostproof_flow::{FailureDetector, ObserverClock, WIDE_AREA_ROUND_TRIP};
 
 use super::sample_window::{SampleWindow, WINDOW_DURATION, WINDOW_SIZE};
 use crate::heartbeat::{HEARTBEAT_INTERVAL, Heartbeat};
 
 /// The delay at a loss rate of 100%. A request crosses the leader's links about eight times, and
 /// TCP waits 200 ms before it repeats the last packet of a message.
-const LOSS_PENALTY: Duration = Duration::from_millis(8 * 200);
+const LOSS_PENALTY: Duration = WIDE_AREA_ROUND_TRIP.saturating_mul(8);
 /// Above the median, because a starved process answers at once whenever it does run.
 const ROUND_TRIP_PERCENTILE: usize = 67;
 /// This many samples in a row prove that the path has become longer. Those after a stall fall to the usual value at once.

@@ -3,10 +3,11 @@
 
 use std::time::Duration;
 
+use frostproof_flow::{WIDE_AREA_ROUND_TRIP, compute_reconnect_time};
+
 use super::placement::MIN_GAIN;
 
-/// Covers the longest reconnect backoff of a signer, and its handshake.
-pub(super) const RECONNECT_DURATION: Duration = Duration::from_secs(3);
+pub(super) const RECONNECT_DURATION: Duration = compute_reconnect_time(WIDE_AREA_ROUND_TRIP);
 const PENALTY_HALF_LIFE: Duration = Duration::from_mins(1);
 /// This many recent flaps are no pattern.
 const FREE_FLAP_COUNT: f64 = 2.0;

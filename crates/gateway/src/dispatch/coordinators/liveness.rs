@@ -2,12 +2,9 @@
 
 use std::{ops::Range, time::Duration};
 
-use frostproof_flow::{FailureDetector, ObservedTime, ObserverClock};
-use frostproof_protocol::wire::COORDINATOR_STATUS_INTERVAL_MS;
+pub(in crate::dispatch) use frostproof_flow::COORDINATOR_HEARTBEAT_INTERVAL as HEARTBEAT_INTERVAL;
+use frostproof_flow::{FailureDetector, ObservedTime, ObserverClock, SILENCE_TIMEOUT};
 
-pub(in crate::dispatch) const HEARTBEAT_INTERVAL: Duration =
-    Duration::from_millis(COORDINATOR_STATUS_INTERVAL_MS);
-const MIN_SILENCE_TIMEOUT: Duration = HEARTBEAT_INTERVAL.saturating_mul(3);
 /// A coordinator cannot stretch its timeout further by sending heartbeats rarely.
 pub(in crate::dispatch) const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// TCP's backoff delays a link's recovery by up to the length of its outage. This bounds that wait.
@@ -45,7 +42,7 @@ impl SilenceClock {
     pub(super) fn record_message(&mut self, now: Duration) {
         // Some message must arrive between two periods, or batched heartbeats would chain them forever.
         if let Some(previous) = self.last_message_at.replace(now)
-            && now > previous + MIN_SILENCE_TIMEOUT
+            && now > previous + SILENCE_TIMEOUT
             && previous >= self.recovery_period.end
         {
             self.recovery_period = now..now + (now - previous).min(MAX_RECOVERY_TIME);
@@ -68,10 +65,7 @@ pub(super) struct Liveness {
 impl Liveness {
     pub(super) fn new(clock: &SilenceClock, now: Duration) -> Self {
         Self {
-            detector: FailureDetector::new(
-                clock.get_time(),
-                MIN_SILENCE_TIMEOUT..=MAX_SILENCE_TIMEOUT,
-            ),
+            detector: FailureDetector::new(clock.get_time(), SILENCE_TIMEOUT..=MAX_SILENCE_TIMEOUT),
             last_message_at: now,
             recovered_at: Duration::ZERO,
         }
@@ -90,7 +84,7 @@ impl Liveness {
     /// so that bounds the timeout on both sides.
     pub(super) fn assess_health(&self, clock: &SilenceClock, live_latency: Duration) -> Health {
         let silence = self.detector.get_silence(clock.get_time());
-        let max_timeout = MIN_SILENCE_TIMEOUT + live_latency * 3 / 2;
+        let max_timeout = SILENCE_TIMEOUT + live_latency * 3 / 2;
         if silence >= self.detector.get_timeout_limit() {
             Health::Failed
         } else if silence
