@@ -38,6 +38,28 @@ The runs without the shorter timeouts, and without the rules for extra sets and 
 
 A new client's large batch now waits for the first gateway that is ready, as [proposed](slow-releases-in-a-region-loss.md#options). In virtual time it goes to the gateway at 60 ms only, and not to the first URL. It was not timed on real packets.
 
+## The whole scenario
+
+Both runs kept every promise. Neither had the machine to itself.
+
+| run | fault | added wait | for new clients | p50 above the floor | p99 above it |
+| --- | --- | --- | --- | --- | --- |
+| Full size, while other programs took 12 of the 32 CPUs | none | | | 65 | 218 |
+| | degraded | 1,508 | 1,134 | 66 | 216 |
+| | lost | 2,951 | 2,303 | 194 | 1,045 |
+| Drawn: regions 136, 171 and 142 ms apart, members at 82 ms, 110 requests/s, Zipf 0.83, 400 signers, 66 s | none | | | 29 | 348 |
+| | degraded | **3,043** | 2,239 | **823** | 1,786 |
+| | lost | 1,027 | 635 | 36 | 333 |
+| | split | 801 | 690 | 29 | 492 |
+
+The first run was saturated, so it cannot be compared with the earlier one on an idle machine. Its CPU time per signature was the same, 17.3 ms.
+
+**In the drawn run, the leader stayed in the degraded region.** It had been transferred for slowness 2.4 s before the fault. By the code, a successor then counts any delay as its load until it has been fast for 5 s, for up to five minutes,
+and a leader counts every rise of its round trip as such a delay. This is not fixed. A follower in the leader's region has no load and sees the same rise, so its report could show that the rise is distance.
+
+On separate machines beside a backfill, the winner of a region's loss transferred 3.6 s after its election, and its successor transferred back 4.3 s later. The first rated itself 449 ms and was rated 370 afterwards.
+That is when a leader first has a past with which to compare its queueing, and that past is only its first second. Requiring several seconds is the next thing to try.
+
 ## What stops the rest
 
 **The added wait of a degraded region.** The leader transfers at 390 ms, its notice arrives at 525, and the successor leads at 830. A request from just before the fault then needs a signature and a commit, which makes 890 ms of added wait at best.
