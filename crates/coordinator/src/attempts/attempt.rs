@@ -21,6 +21,9 @@ use crate::{
 /// that a signer has replaced stay valid for as long.
 const EXPIRY_TIME: Duration = Duration::from_secs(10);
 
+/// Backfill's threads wait for all others, so its delays vary more, and a needless retry costs its throughput.
+const BACKFILL_ALLOWANCE_FACTOR: u32 = 3;
+
 pub struct Slot {
     pub member: MemberIndex,
     pub signer_index: usize,
@@ -144,18 +147,19 @@ impl Attempt {
         )
     }
 
-    /// A package of a release or of a new leader's backlog is allowed the time for a long queue, so a paused
+    /// A package of a release, of backfill or of a new leader's backlog is allowed the time for a long queue, so a paused
     /// member would delay it by as much. Once `member` leaves only a few others pending, these get as much time beyond
     /// their latencies as it has needed.
     pub fn shorten_timeouts(&mut self, now: Duration, member: MemberIndex) {
         let other_mask = self.pending_mask & !(1 << member);
-        if self.class == TrafficClass::Backfill
-            || self.cost > LARGE_PACKAGE_COST
-            || other_mask.count_ones() as usize >= MAX_SET_COUNT
-        {
+        if self.cost > LARGE_PACKAGE_COST || other_mask.count_ones() as usize >= MAX_SET_COUNT {
             return;
         }
-        let allowance = (now - self.sent_at).saturating_sub(self.get_slot(member).latency);
+        let queueing_delay = (now - self.sent_at).saturating_sub(self.get_slot(member).latency);
+        let allowance = match self.class {
+            TrafficClass::Backfill => BACKFILL_ALLOWANCE_FACTOR * queueing_delay + SILENCE_TIMEOUT,
+            TrafficClass::Single | TrafficClass::Release => queueing_delay,
+        };
         for slot in &mut self.slots {
             let timeout = slot.idle_timeout + allowance;
             if has_member(other_mask & !self.late_mask, slot.member)

@@ -88,3 +88,15 @@ fn member_that_pauses_during_a_release_gets_no_time_for_its_queue() {
     let latency = network.get_max_latency(release);
     assert!(latency < ms(250), "{latency:?}");
 }
+
+#[test]
+fn member_that_pauses_during_a_backfill_gets_no_time_for_its_queue() {
+    let mut network = start_model(1);
+    network.set_round_trip(0..15, ms(80));
+    let backfill = network.submit_batch(0, TrafficClass::Backfill, 1000);
+    network.run_for(ms(150));
+    network.signers[0].behavior = Behavior::Silent;
+    network.wait_until_signed();
+    let latency = network.get_max_latency(backfill);
+    assert!(latency < ms(600), "{latency:?}");
+}
