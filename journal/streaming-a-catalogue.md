@@ -41,5 +41,7 @@ Worker processes inside a library need the caller's cooperation, and a caller ca
 Two commands signed one list of 420,000 lines with repetitions, beside live calls, while the leader was killed, paused and cut off from its peers, and all gateways were killed twice. Their outputs were equal and in order.
 A token was revoked while 90,000 items were submitted or waited for admission. Exactly the 29,601 acknowledged ones were stored, none of them after the revocation.
 
-**Not solved.** With every hundredth line in a group that could not sign, 40,000 lines took 47 s, and 20,000 without such lines 1 to 3 s. Each block holds its permit for 11 s before it ends, so 16 blocks allow under 1,500 lines a second.
-Ending a block sooner is not enough: its other results arrive only with the end of their call's long poll. The lines of a group that is known to be stalled would have to stay out of those calls.
+**A stalled group.** With every hundredth line in a group that could not sign, 40,000 lines took 47 s, and 20,000 without such lines 1 to 3 s. Each block held its permit for 11 s before it ended, so 16 blocks allowed under 1,500 lines a second.
+Ending a block sooner is not enough: its other results arrive only with the end of their call's long poll. So the lines of a group that is known to be stalled now get calls of their own, for which the block keeps no permit.
+
+Between three regions a block takes most of a second, so 32 blocks now run at a time.

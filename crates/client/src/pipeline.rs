@@ -4,13 +4,17 @@
 use std::{
     borrow::Borrow,
     collections::BTreeSet,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
 use frostproof_protocol::{MAX_PAYLOAD_BYTES, Name};
 use futures::{FutureExt, Stream, StreamExt, stream};
-use tokio::{sync::Semaphore, task::unconstrained, time::sleep};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    task::unconstrained,
+    time::{Instant, sleep},
+};
 
 use crate::{
     Client, Error, SignRequest, SignedRequest,
@@ -20,23 +24,22 @@ use crate::{
 const MAX_BLOCK_REQUEST_COUNT: usize = 1000;
 /// A block counts once for each of these in its statements.
 const BLOCK_BYTES: usize = 512 << 10;
-/// Keeps 40,000 requests a second in flight at a wait of 0.4 s. The gateways pace them.
-const MAX_RUNNING_BLOCK_COUNT: usize = MAX_PAYLOAD_BYTES / BLOCK_BYTES;
+/// Keeps 40,000 requests a second in flight at a wait of 0.8 s, as between regions. The gateways pace them.
+const MAX_RUNNING_BLOCK_COUNT: usize = 2 * MAX_PAYLOAD_BYTES / BLOCK_BYTES;
 /// Finished blocks wait for earlier ones, so this is how far the others may pass a slow one.
-const MAX_BUFFERED_BLOCK_COUNT: usize = 8 * MAX_RUNNING_BLOCK_COUNT;
+const MAX_BUFFERED_BLOCK_COUNT: usize = 4 * MAX_RUNNING_BLOCK_COUNT;
 
 type RequestResult = Result<SignedRequest, Error>;
 
 struct Window {
     running_blocks: Arc<Semaphore>,
     buffered_blocks: Arc<Semaphore>,
+    /// The groups that could not sign at the last check, and have signed nothing since.
+    stalled_groups: Mutex<BTreeSet<Name>>,
 }
 
-impl Window {
-    fn is_full(&self) -> bool {
-        self.running_blocks.available_permits() == 0
-            || self.buffered_blocks.available_permits() == 0
-    }
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock panics")
 }
 
 impl Client {
@@ -57,6 +60,7 @@ impl Client {
         let window = Arc::new(Window {
             running_blocks: Semaphore::new(MAX_RUNNING_BLOCK_COUNT).into(),
             buffered_blocks: Semaphore::new(MAX_BUFFERED_BLOCK_COUNT).into(),
+            stalled_groups: Mutex::default(),
         });
         #[expect(
             clippy::async_yields_async,
@@ -69,11 +73,12 @@ impl Client {
                 let buffer_permit = window.buffered_blocks.clone().acquire_many_owned(weight);
                 let buffer_permit = buffer_permit.await;
                 let run_permit = window.running_blocks.clone().acquire_many_owned(weight);
-                let run_permit = run_permit.await;
+                let run_permit = run_permit.await.expect("the semaphore is never closed");
                 let (task, handle) = async move {
                     let requests = Vec::from_iter(block.iter().flatten().map(R::borrow));
-                    let results = client.sign_block(&requests, timeout, &window).await;
-                    drop(run_permit);
+                    let results = client
+                        .sign_block(&requests, timeout, &window, run_permit)
+                        .await;
                     (block, results, buffer_permit)
                 }
                 .remote_handle();
@@ -91,35 +96,68 @@ impl Client {
             })
     }
 
+    /// The requests of stalled groups get calls of their own, since a call returns its other results
+    /// only at the end of its long poll. The block does not keep `run_permit` for them.
     async fn sign_block(
         &self,
         requests: &[&SignRequest],
         timeout: Duration,
         window: &Window,
+        run_permit: OwnedSemaphorePermit,
     ) -> Vec<RequestResult> {
-        let results = Mutex::new(vec![None; requests.len()]);
-        let lock_results = || results.lock().expect("no holder of the lock panics");
-        let store_result = |index: usize, _: &SignRequest, result| {
-            lock_results()[index] = Some(result);
+        let (results, run_permit) = (
+            Mutex::new(vec![None; requests.len()]),
+            Mutex::new(Some(run_permit)),
+        );
+        let (stalled_requests, other_requests): (Vec<_>, Vec<_>) = {
+            let stalled_groups = lock(&window.stalled_groups);
+            (requests.iter().copied().enumerate())
+                .partition(|(_, request)| stalled_groups.contains(&request.group))
         };
-        let indexed_requests = stream::iter(requests.iter().copied().enumerate());
+        let store_result =
+            |index: usize, _: &SignRequest, result| lock(&results)[index] = Some(result);
+        let sign_others = async {
+            (self.sign_stream(stream::iter(other_requests), timeout, store_result)).await;
+            lock(&run_permit).take();
+        };
+        let sign_stalled = self.sign_stream(
+            stream::iter(stalled_requests),
+            timeout,
+            |index, request, result| {
+                if result.is_ok() {
+                    lock(&window.stalled_groups).remove(&request.group);
+                }
+                store_result(index, request, result);
+            },
+        );
         let wait_until_stalled = async {
-            sleep(Duration::from_secs(BACKFILL_POLL_SECONDS)).await;
+            let first_poll_end = Instant::now() + Duration::from_secs(BACKFILL_POLL_SECONDS);
             loop {
                 sleep(DEFAULT_RETRY_AFTER).await;
-                let groups: BTreeSet<_> = (requests.iter().zip(lock_results().iter()))
+                let is_buffer_full = window.buffered_blocks.available_permits() == 0;
+                let is_blocking_input = match lock(&run_permit).is_some() {
+                    true => {
+                        Instant::now() > first_poll_end
+                            && (is_buffer_full || window.running_blocks.available_permits() == 0)
+                    }
+                    false => is_buffer_full,
+                };
+                if !is_blocking_input {
+                    continue;
+                }
+                let groups: BTreeSet<_> = (requests.iter().zip(lock(&results).iter()))
                     .filter_map(|(request, result)| result.is_none().then_some(&request.group))
                     .collect();
-                if window.is_full() && !self.can_any_group_sign(groups).await {
-                    return;
+                if !self.can_any_group_sign(&groups).await {
+                    return lock(&window.stalled_groups).extend(groups.into_iter().cloned());
                 }
             }
         };
         tokio::select! {
-            () = self.sign_stream(indexed_requests, timeout, store_result) => {}
+            _ = futures::future::join(sign_others, sign_stalled) => {}
             () = wait_until_stalled => {}
         }
-        let results = std::mem::take(&mut *lock_results());
+        let results = std::mem::take(&mut *lock(&results));
         let create_timeout = |group: &Name| Error::Timeout {
             id: None,
             cause: format!("the group {group} cannot sign now, and later requests were waiting"),
@@ -130,7 +168,7 @@ impl Client {
     }
 
     /// A group whose state is unknown counts as able to sign.
-    async fn can_any_group_sign(&self, groups: BTreeSet<&Name>) -> bool {
+    async fn can_any_group_sign(&self, groups: &BTreeSet<&Name>) -> bool {
         for group in groups {
             let info = self.get_group(group).await;
             if !info.is_ok_and(|info| info.other_fields.get("can_sign") == Some(&false.into())) {

@@ -744,9 +744,9 @@ async fn stalled_group_yields_to_the_later_groups_of_a_batch() {
     assert_eq!(items[1]["idempotency_key"], requests[2000].idempotency_key);
 }
 
-#[tokio::test]
-async fn endless_sequence_is_read_within_a_window_and_passes_a_group_that_cannot_sign() {
-    let (url, _) = start_gateway(|call, _| {
+/// Its group `stalled` cannot sign.
+async fn create_client_with_stalled_group() -> (Arc<Client>, CallLog) {
+    let (url, log) = start_gateway(|call, _| {
         if call.uri.path() == "/v1/groups/stalled" {
             let key = get_public_key(&SigningKey::from_bytes(&[1; 32]));
             return create_response(json!({"status": 200, "id": "stalled", "threshold": 1,
@@ -765,6 +765,40 @@ async fn endless_sequence_is_read_within_a_window_and_passes_a_group_that_cannot
     let mut options = create_options(&[&url]);
     let group_key = options.pinned_keys["group-0"];
     (options.pinned_keys).insert("stalled".parse().unwrap(), group_key);
+    (Arc::new(Client::new(options).unwrap()), log)
+}
+
+#[tokio::test]
+async fn lines_of_a_group_that_is_known_to_be_stalled_share_no_call_with_others() {
+    let (client, log) = create_client_with_stalled_group().await;
+    // Each block of 1,000 has one request of each group. 32 blocks run before the stall is known.
+    let requests = stream::iter(0..).map(|index: usize| {
+        let mut request = create_request("a");
+        request.idempotency_key = (index / 1000).to_string();
+        match index % 1000 {
+            0 => {}
+            1 => request.group = "stalled".parse().unwrap(),
+            _ => return Err(()),
+        }
+        Ok(request)
+    });
+    let results = client.sign_in_order(requests, TIMEOUT).take(40_000);
+    let signed_count = (results
+        .filter(|entry| std::future::ready(matches!(entry, Ok((_, Ok(_)))))))
+    .count()
+    .await;
+    assert_eq!(signed_count, 40);
+    for call in log.lock().unwrap().iter() {
+        if let Some([first, _]) = call.body["requests"].as_array().map(Vec::as_slice) {
+            let block_index: usize = first["idempotency_key"].as_str().unwrap().parse().unwrap();
+            assert!(block_index < 32, "{block_index}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn endless_sequence_is_read_within_a_window_and_passes_a_group_that_cannot_sign() {
+    let (client, _) = create_client_with_stalled_group().await;
     let read_count = AtomicUsize::new(0);
     let requests = stream::repeat_with(|| {
         let mut request = create_request("a");
@@ -775,7 +809,6 @@ async fn endless_sequence_is_read_within_a_window_and_passes_a_group_that_cannot
         }
         Ok(request)
     });
-    let client = Arc::new(Client::new(options).unwrap());
     let results: Vec<_> = (client.sign_in_order(requests, TIMEOUT).take(4).collect()).await;
     assert!(
         matches!(
