@@ -2,29 +2,33 @@
 //!
 //! As in LEDBAT (RFC 6817), the window grows while live requests see less queueing than a target, and
 //! shrinks while they see more. Their queueing delay is their latency less the least that their group
-//! has had, so groups at different distances give one signal. A high percentile of
-//! it is compared with the *baseline*, its value without backfill, which a pause measures again.
+//! has had, so groups at different distances give one signal. Its median
+//! is compared with the *baseline*, its value without backfill, which a pause measures again.
 
 use std::time::Duration;
 
 use super::{
     MAX_BATCH_SIZE, MIN_MARGIN, TURN_SIZE, coordinators::TotalWindow, live_calls::LiveCalls,
+    tail_limit::TailLimit,
 };
 
 /// Backfill may always have this many requests in flight, so that it ends.
 pub(super) const MIN_BACKFILL_COUNT: usize = 4 * TURN_SIZE;
-/// An interval has too few results for a higher one.
-const DELAY_PERCENTILE: usize = 90;
-/// Backfill may add this fraction to the latency of live requests, or `MIN_MARGIN` if that is more.
-const TARGET_DIVISOR: u32 = 6;
+/// Backfill may add this fraction to the median of live requests, or `MIN_MARGIN` if that is more, unless
+/// [`TailLimit`] lowers it.
+const TARGET_DIVISOR: u32 = 8;
 /// An interval needs this many live results, unless it has lasted `MAX_INTERVAL`.
 const MIN_SAMPLE_COUNT: usize = 12;
 const MIN_INTERVAL: Duration = MIN_MARGIN.saturating_mul(5);
 const MAX_INTERVAL: Duration = Duration::from_millis(500);
-/// While delays limit the window, a baseline is used for this long. A pause takes about three round trips.
-const MAX_BASELINE_AGE: Duration = Duration::from_secs(30);
+/// While delays limit the window, a baseline is used for twice as long as it has been stable, within these
+/// bounds. A pause takes about three round trips.
+const MIN_BASELINE_LIFETIME: Duration = Duration::from_secs(4);
+const MAX_BASELINE_LIFETIME: Duration = Duration::from_secs(30);
 /// Requests that are still in flight after this much of a pause wait for something other than capacity.
 const MAX_DRAIN_TIME: Duration = Duration::from_secs(1);
+/// Backfill has no covering sets, so a paused member adds its timeout to many of the requests in flight.
+const STRAGGLER_ALLOWANCE: Duration = Duration::from_millis(300);
 /// Beside live requests a window is sent as this many batches, since each is a burst at its signers.
 const BATCHES_PER_WINDOW: usize = 16;
 const PACING_GAIN: f64 = 1.25;
@@ -38,6 +42,12 @@ const MAX_INCREASE_GAIN: f64 = 0.5;
 pub(super) struct BulkLoad {
     pub backfill_count: usize,
     pub release_count: usize,
+}
+
+impl BulkLoad {
+    fn is_minimal(self) -> bool {
+        self.backfill_count < MIN_BACKFILL_COUNT + TURN_SIZE
+    }
 }
 
 /// One live request.
@@ -83,7 +93,7 @@ struct Interval {
 pub(super) struct BackfillWindow {
     pub live_calls: LiveCalls,
     /// Applies always. More would only queue at the signers.
-    pub total_window: TotalWindow,
+    total_window: TotalWindow,
     /// Applies while live calls are frequent.
     request_count: usize,
     /// Its value at the last pause, or at the last interval that was on target.
@@ -92,14 +102,20 @@ pub(super) struct BackfillWindow {
     increase_gain: f64,
     interval: Interval,
     previous_delay: Duration,
-    baseline: MovingMean<8>,
+    baseline: MovingMean<16>,
+    baseline_stable_since: Duration,
     baseline_expires_at: Duration,
+    tail_limit: TailLimit,
+    /// What coordinators held of the last leader's window.
+    adopted_count: usize,
     /// The start of the current pause, and the delay that caused it.
     pause: Option<(Duration, Duration)>,
     /// The mean of the live requests' latencies without queueing.
     live_latency: MovingMean<32>,
-    /// The round trip over which a window is spread.
+    /// Of live requests, and the least of backfill, whose coordinators may be further away. A window is
+    /// spread over the longer.
     signing_time: MovingMean<32>,
+    signing_delay: Duration,
     next_batch_at: Duration,
 }
 
@@ -114,10 +130,14 @@ impl Default for BackfillWindow {
             interval: Interval::default(),
             previous_delay: Duration::ZERO,
             baseline: MovingMean::default(),
+            baseline_stable_since: Duration::ZERO,
             baseline_expires_at: Duration::ZERO,
+            tail_limit: TailLimit::default(),
+            adopted_count: 0,
             pause: None,
             live_latency: MovingMean::default(),
             signing_time: MovingMean::default(),
+            signing_delay: Duration::ZERO,
             next_batch_at: Duration::ZERO,
         }
     }
@@ -159,11 +179,22 @@ impl BackfillWindow {
     pub(super) fn record_batch(&mut self, now: Duration, request_count: usize) {
         if self.live_calls.is_frequent(now) {
             let fraction = request_count as f64 / self.get_request_count(now) as f64;
-            let interval = self.signing_time.mean.mul_f64(fraction / PACING_GAIN);
+            let interval =
+                (self.signing_time.mean.max(self.signing_delay)).mul_f64(fraction / PACING_GAIN);
             // The timer's lateness does not lower the rate.
             self.next_batch_at =
                 self.next_batch_at.clamp(now.saturating_sub(interval), now) + interval;
         }
+    }
+
+    /// `signing_delay` is the time without queueing that a coordinator should need at most.
+    pub(super) fn record_backfill_result(&mut self, now: Duration, signing_delay: Duration) {
+        self.signing_delay = signing_delay;
+        (self.total_window).record_result(now, signing_delay + STRAGGLER_ALLOWANCE);
+    }
+
+    pub(super) fn record_adopted_request(&mut self) {
+        self.adopted_count += 1;
     }
 
     pub(super) fn record_live_result(&mut self, now: Duration, sample: LiveSample, load: BulkLoad) {
@@ -171,11 +202,28 @@ impl BackfillWindow {
         let latency = sample.latency;
         (self.live_latency).record(sample.min_latency.unwrap_or(latency).min(latency));
         self.signing_time.record(sample.signing_time);
+        let delay = sample.min_latency.map(|min| latency.saturating_sub(min));
+        match delay {
+            Some(delay) if self.interval.is_unloaded && load.is_minimal() => {
+                self.tail_limit.record_unloaded_delay(delay)
+            }
+            Some(delay) => self
+                .tail_limit
+                .record_loaded_delay(delay, self.live_latency.mean),
+            None => {}
+        }
+        if self.pause.is_some() && !self.interval.is_unloaded && load.is_minimal() {
+            self.interval = Interval {
+                started_at: now,
+                is_unloaded: true,
+                ..Interval::default()
+            };
+        }
         let Some(duration) = sample.sent_at.checked_sub(self.interval.started_at) else {
             return;
         };
         let delays = &mut self.interval.delays;
-        delays.extend(sample.min_latency.map(|min| latency.saturating_sub(min)));
+        delays.extend(delay);
         if duration >= MAX_INTERVAL || delays.len() >= MIN_SAMPLE_COUNT && duration >= MIN_INTERVAL
         {
             self.finish_interval(now, load);
@@ -187,7 +235,7 @@ impl BackfillWindow {
     }
 
     fn finish_interval(&mut self, now: Duration, load: BulkLoad) {
-        let is_unloaded = load.backfill_count < MIN_BACKFILL_COUNT + TURN_SIZE
+        let is_unloaded = load.is_minimal()
             || (self.pause).is_some_and(|(started_at, _)| now >= started_at + MAX_DRAIN_TIME);
         let next_interval = Interval {
             started_at: now,
@@ -196,10 +244,10 @@ impl BackfillWindow {
         };
         let mut interval = std::mem::replace(&mut self.interval, next_interval);
         interval.delays.sort_unstable();
-        let index = interval.delays.len() * DELAY_PERCENTILE / 100;
+        // Slow groups, retries and jitter do not move the median.
         let delay = interval
             .delays
-            .get(index)
+            .get(interval.delays.len() / 2)
             .copied()
             .unwrap_or(self.baseline.mean);
         let previous_delay = std::mem::replace(&mut self.previous_delay, delay);
@@ -209,26 +257,37 @@ impl BackfillWindow {
             // A cause of delay has passed, and backfill would take its place.
             self.baseline.mean = delay.max(previous_delay);
         }
-        if self.pause.is_none() {
+        if self.baseline.sample_count == 0 {
+            self.pause.get_or_insert((now, Duration::MAX));
+        } else if self.pause.is_none() {
             self.update_request_count(now, [delay, previous_delay], interval.is_limited, load);
         }
     }
 
     fn record_baseline(&mut self, now: Duration, delay: Duration) {
-        self.baseline_expires_at = now + MAX_BASELINE_AGE;
-        let Some((_, loaded_delay)) = self.pause.take() else {
-            return self.baseline.record(delay);
-        };
-        if delay > self.baseline.mean + self.get_target() {
-            // The cause may soon pass, and a window that was sized for it would then queue.
-            self.baseline_expires_at = now + MAX_BASELINE_AGE / 3;
+        let pause = self.pause.take();
+        if self.baseline.sample_count == 0 {
+            self.request_count = (self.adopted_count / 2).max(MIN_BACKFILL_COUNT);
+            self.baseline_stable_since = now;
+        } else if pause.is_some() && delay.abs_diff(self.baseline.mean) > self.get_target() / 2 {
+            // The path has changed, and not only its noise.
+            if delay.abs_diff(self.baseline.mean) > 2 * self.get_target() {
+                self.tail_limit = TailLimit::default();
+            }
+            (self.baseline, self.baseline_stable_since) = (MovingMean::default(), now);
         }
-        self.baseline.mean = delay;
-        // The delay has outlasted the backfill, so it has another cause.
-        if loaded_delay <= delay + self.get_target() {
-            self.request_count = self.last_good_count;
+        self.baseline.record(delay);
+        // A new leader's minima are still falling, and a new cause of delay may soon pass.
+        let max_age = 2 * (now - self.baseline_stable_since);
+        self.baseline_expires_at =
+            now + max_age.clamp(MIN_BASELINE_LIFETIME, MAX_BASELINE_LIFETIME);
+        if let Some((_, loaded_delay)) = pause {
+            // The delay has outlasted the backfill, so it has another cause.
+            if loaded_delay <= delay + self.get_target() {
+                self.request_count = self.last_good_count;
+            }
+            self.last_good_count = self.request_count;
         }
-        self.last_good_count = self.request_count;
     }
 
     fn update_request_count(
@@ -238,9 +297,12 @@ impl BackfillWindow {
         is_limited: bool,
         load: BulkLoad,
     ) {
-        let (window, target) = (self.request_count as f64, self.get_target());
+        let window = self.request_count as f64;
+        let target = self
+            .get_target()
+            .mul_f64(self.tail_limit.get_target_factor());
         // One stall of some machine only stops the growth, unless fast growth may have caused it.
-        let lasting_delay = match self.increase_gain < MAX_INCREASE_GAIN {
+        let lasting_delay = match self.increase_gain <= MAX_INCREASE_GAIN / 2.0 {
             true => delay.min(previous_delay.max(self.baseline.mean + target)),
             false => delay,
         };
@@ -262,7 +324,10 @@ impl BackfillWindow {
             // An unused window says nothing about the capacity (RFC 7661).
             self.increase_gain = MAX_INCREASE_GAIN;
             window * 0.875
-        } else if is_limited && load.backfill_count <= 2 * self.request_count {
+        } else if is_limited
+            && (self.request_count / 2..=2 * self.request_count)
+                .contains(&(load.backfill_count + load.release_count))
+        {
             self.increase_gain = match off_target > 0.5 {
                 true => (self.increase_gain + MIN_INCREASE_GAIN).min(MAX_INCREASE_GAIN),
                 false => (self.increase_gain / 2.0).max(MIN_INCREASE_GAIN),

@@ -159,6 +159,9 @@ impl Dispatcher {
             })
         {
             context.metrics.adopted_requests.inc();
+            if self.requests[&id].class == TrafficClass::Backfill {
+                self.backfill_window.record_adopted_request();
+            }
             self.record_adopted_dispatch(context, id, index);
         }
     }

@@ -22,6 +22,7 @@ mod selection;
 mod shadow_requests;
 mod shared_timers;
 mod signature_checks;
+mod tail_limit;
 mod terms;
 mod withdrawals;
 

@@ -129,7 +129,7 @@ impl Dispatcher {
             let is_sampled = self.groups[group_index].get_share(index).sampled_id == Some(id);
             let is_late = is_sampled && self.record_result_latency(index, group_index, latency);
             (self.groups).record_latency(&self.requests[&id], latency, is_sampled);
-            if is_sampled {
+            if is_sampled && self.coordinators[index].rating.try_take_sample(now) {
                 self.rate_coordinator(context, id, index, is_late);
             }
             if is_sampled && class == TrafficClass::Single {
@@ -149,7 +149,8 @@ impl Dispatcher {
         if class == TrafficClass::Backfill {
             self.demote_dropping_coordinators(context, id, index);
             let signing_time = self.coordinators.get_max_signing_delay();
-            (self.backfill_window.total_window).record_result(now, signing_time);
+            self.backfill_window
+                .record_backfill_result(now, signing_time);
         }
         self.remove_request(context, id, Some(index));
 

@@ -73,19 +73,20 @@ pub(super) fn select_coordinator(
     } else {
         let get_tier = |index: CoordinatorIndex| {
             let state = &coordinators[index];
-            // Backfill spreads over the other coordinators of all regions, and its failures soon reach every coordinator.
-            let is_backfill = class == TrafficClass::Backfill;
-            let distance = (!is_backfill && !state.is_nearest).then(|| {
+            let is_failing = group.get_share(index).is_failing;
+            // Backfill spreads over the other coordinators of all regions, and its failures soon reach all.
+            if class == TrafficClass::Backfill {
+                return (
+                    is_failing,
+                    !state.is_proven(),
+                    state.is_reserved.then_some(0),
+                );
+            }
+            let distance = (!state.is_nearest).then(|| {
                 let delay = state.distance.get_signing_delay().unwrap_or_default();
                 delay.as_micros() / MIN_MARGIN.as_micros()
             });
-            let is_failing = (is_retry || is_backfill) && group.get_share(index).is_failing;
-            (
-                is_failing,
-                !state.is_preferred(),
-                is_backfill && state.is_reserved,
-                distance,
-            )
+            (is_retry && is_failing, !state.is_preferred(), distance)
         };
         let best_tier = available.clone().map(get_tier).min();
         (available.filter(|index| Some(get_tier(*index)) == best_tier && has_capacity(index)))

@@ -8,6 +8,7 @@ use std::{
 use frostproof_protocol::{wire::*, *};
 
 use crate::{
+    coordinator_model::{CoordinatorModel, Reply},
     failover::send_status,
     harness::{Harness, NO_DEADLINE},
 };
@@ -374,4 +375,28 @@ fn passing_rise_of_all_round_trips_leaves_no_allowance_for_queueing() {
     (signers.round_trips_ms.values_mut().flatten()).for_each(|time_ms| *time_ms -= 120);
     signers.run(12_000, true);
     signers.assert_sharing(80);
+}
+
+#[test]
+fn coordinator_with_late_live_results_takes_the_backfill() {
+    let mut harness = Harness::new();
+    let (mut model, slow_key) = (CoordinatorModel::default(), harness.coordinators[0]);
+    for index in 0..200 {
+        harness.accepted_at_unix_ms += 2;
+        harness.submit_request(
+            ["group-1", "group-2"][index % 2],
+            &index.to_string(),
+            NO_DEADLINE,
+        );
+        model.run(&mut harness, 10, |key, _| Reply::Sign {
+            latency_ms: if key == slow_key { 200 } else { 80 },
+        });
+    }
+    assert_eq!(harness.metrics.coordinator_demotions.get(), 1);
+    commit_requests(&mut harness, "group-1", Priority::Backfill, 50);
+    harness.process_outputs();
+    assert_eq!(
+        count_dispatches(&harness, slow_key, TrafficClass::Backfill),
+        50
+    );
 }

@@ -4,6 +4,7 @@ mod credit;
 mod distance;
 mod liveness;
 mod rating;
+mod reservation;
 mod total_window;
 
 use std::{
@@ -14,7 +15,6 @@ use std::{
 use foldhash::HashSet;
 use frostproof_flow::{LatencyEstimator, subtract_reserve};
 use frostproof_protocol::{PublicKey, RequestId, wire::TrafficClass};
-use smallvec::SmallVec;
 
 pub(crate) use self::credit::MAX_CREDIT_BYTES;
 use self::{
@@ -29,14 +29,9 @@ pub(super) use self::{
     total_window::TotalWindow,
 };
 use super::{
-    MIN_MARGIN, TURN_SIZE,
-    backfill_window::{BulkLoad, MIN_BACKFILL_COUNT},
-    batches::SINGLE_RUN_SIZE,
+    MIN_MARGIN, TURN_SIZE, backfill_window::BulkLoad, batches::SINGLE_RUN_SIZE,
     shadow_requests::ShadowRequest,
 };
-
-/// At most this fraction of the coordinators, rounded up, is reserved for live requests.
-const RESERVED_DIVISOR: usize = 3;
 
 /// A coordinator keeps its index across links.
 pub(super) type CoordinatorIndex = usize;
@@ -281,7 +276,7 @@ impl Coordinators {
             self.max_signing_delay = self.max_signing_delay.max(delay);
         }
         if expects_live_requests {
-            self.reserve_for_live_requests();
+            self.reserve_for_live_requests(min_delay);
         }
         let nearest_count = self.count_nearest();
         let request_count = self.total_window.get_request_count() / nearest_count.max(1);
@@ -292,36 +287,7 @@ impl Coordinators {
             };
             state.window.max_live_count = get_max_count(state.is_nearest, request_count);
             state.window.max_backfill_count =
-                get_max_count(state.is_preferred() && !state.is_reserved, usize::MAX);
-        }
-    }
-
-    /// Gives each class its own coordinators, and so its own links to the signers. Bytes in a socket's
-    /// buffer cannot be overtaken (`journal/what-backfill-delays.md`).
-    fn reserve_for_live_requests(&mut self) {
-        let preferred = self
-            .iter_responsive()
-            .filter(|(_, state)| state.is_preferred());
-        let preferred_count = preferred.clone().count();
-        if preferred_count < 2 {
-            return;
-        }
-        // Those that were reserved hold the least backfill, so the selection is stable.
-        let mut nearest: SmallVec<[_; 8]> = (preferred.filter(|(_, state)| state.is_nearest))
-            .map(|(index, state)| {
-                (
-                    state.window.active[TrafficClass::Backfill].request_count,
-                    index,
-                )
-            })
-            .collect();
-        nearest.sort_unstable();
-        // A backfill at its minimum causes no queue, and live requests may need every coordinator.
-        let is_backfill_small = self.count_active(TrafficClass::Backfill) <= 2 * MIN_BACKFILL_COUNT;
-        for (rank, (_, index)) in nearest.into_iter().enumerate() {
-            let state = &mut self.states[index];
-            state.is_reserved = rank < preferred_count.div_ceil(RESERVED_DIVISOR);
-            state.is_nearest = state.is_reserved || is_backfill_small;
+                get_max_count(state.is_proven() && !state.is_reserved, usize::MAX);
         }
     }
 
@@ -408,6 +374,11 @@ impl IndexMut<CoordinatorIndex> for Coordinators {
 impl CoordinatorState {
     pub(super) fn is_preferred(&self) -> bool {
         self.has_ready_signers && !self.rating.is_demoted()
+    }
+
+    /// Returns whether it is known to sign, if perhaps late. That suffices for backfill.
+    pub(super) fn is_proven(&self) -> bool {
+        self.has_ready_signers && !self.rating.is_unproven()
     }
 
     pub(super) fn has_ignored_dispatch(&self) -> bool {

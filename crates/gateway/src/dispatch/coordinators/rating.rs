@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::dispatch::FULL_TIMEOUT;
+use crate::dispatch::{FULL_TIMEOUT, MIN_MARGIN};
 
 /// Each further drop multiplies the least duration of a demotion by this, up to `MAX_DROP_PENALTY`.
 const DROP_PENALTY_FACTOR: u32 = 4;
@@ -22,7 +22,10 @@ pub(super) const SOLE_COORDINATOR_LATE_RATE: f32 = SAMPLE_WEIGHT;
 #[derive(Default)]
 pub(in crate::dispatch) struct Rating {
     late_rate: f32,
+    next_sample_at: Duration,
     is_demoted: bool,
+    /// Whether the demotion is for requests that it may not sign at all.
+    is_unproven: bool,
     /// The time and the least duration of the last demotion for a dropped request.
     last_drop: Option<(Duration, Duration)>,
 }
@@ -36,9 +39,13 @@ impl Rating {
         self.is_demoted
     }
 
+    pub(super) fn is_unproven(&self) -> bool {
+        self.is_unproven
+    }
+
     pub(super) fn demote(&mut self) {
         self.late_rate = self.late_rate.max(DEMOTION_FACTOR * SAMPLE_WEIGHT);
-        self.is_demoted = true;
+        (self.is_demoted, self.is_unproven) = (true, true);
     }
 
     /// Demotes the coordinator, and returns true, unless the request was sent before its last drop was known.
@@ -60,6 +67,16 @@ impl Rating {
         (self.last_drop).is_some_and(|(demoted_at, penalty)| now < demoted_at + penalty)
     }
 
+    /// Returns whether a result at `now` counts. One stall of a member delays many results, which then
+    /// arrive together.
+    pub fn try_take_sample(&mut self, now: Duration) -> bool {
+        let is_due = now >= self.next_sample_at;
+        if is_due {
+            self.next_sample_at = now + MIN_MARGIN;
+        }
+        is_due
+    }
+
     /// `other_rate` is the mean rate of the other coordinators in use, if there is one.
     pub(super) fn record_result(&mut self, is_late: bool, other_rate: Option<f32>) {
         self.late_rate += (f32::from(is_late) - self.late_rate) * SAMPLE_WEIGHT;
@@ -69,6 +86,7 @@ impl Rating {
         // A general slowdown raises the threshold, which alone must not end a demotion.
         self.is_demoted &= is_late || self.late_rate >= threshold / DEMOTION_FACTOR;
         self.is_demoted |= is_late && self.late_rate > threshold;
+        self.is_unproven &= self.is_demoted;
     }
 }
 
