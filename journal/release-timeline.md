@@ -71,3 +71,28 @@ The lab sends them as one call of 30 MB, and gets the envelopes back. With group
 
 With 10 of 15 on 32 CPUs of the Zen 3, two releases took 2.8 and 3.7 s, of which 2.4 and 3.2 were signing. **The target of 1 s is missed,** first by the 100,000 shares' CPU time, so the window was left alone.
 A streamed response would save 170 ms, but the memory budgets need its length in advance. The shipped client avoids both transfers: it sends 250 packages a call, and asks for no envelopes.
+
+## With all changes, against 0.3.0
+
+5588a367, which also has that day's changes to signers and coordinators, ran after 0.3.0 on 32 CPUs of a Zen 3: one pair of 60 s for each scenario, with at most 0.6% steal. A third pair had 30% steal,
+and a p99 of 1,760 and 1,219 ms. There the gateways took 2.05 and 2.52 ms for each signature, since 0.3.0 merges more commits when it is starved.
+
+| scenario | figure, ms | 0.3.0 | 5588a367 | limit |
+| --- | --- | --- | --- | --- |
+| `wave` | p50 | 92.0 | 88.5 | 88 |
+| | p99 | 145 | 110 | 95 |
+| | the median release; the slowest | 499; 921 | 222; 284 | 200 |
+| | the gateways' CPU time per signature | 2.43 | 2.36 | |
+| `zone-loss-wave` | p99 | 405 | 171 | 120 |
+| | p99.9 | 688 | 258 | 330 |
+| | the median release; the slowest | 643; 1,384 | 259; 517 | |
+| | the gateways' CPU time per signature | 3.34 | 3.31 | |
+
+**Both p99s are about where they were before these changes,** 110 and 153 to 177 on another Zen 3. The CPU time is back at that of 0.3.0, and about three times the roofline.
+
+In the zone-loss wave, 1,183 requests exceeded 120 ms, where 536 may. About 620 of them came in the 0.75 s of the zone's return, which coincides with a release. The machine is then saturated:
+the share phase, in which no gateway takes part, rises from 82 to 121 ms. In the wave, two thirds of the requests over 100 ms ran beside a release.
+
+The releases that two coordinators signed took 207 and 216 ms. Fewer than a tenth of their attempts still started after 100 ms, which was not traced. The slowest release was the first, probably because the pools were still filling.
+
+Next: profile the return on a quiet machine, and spread what it finds over a few seconds. The candidates are the two gateways' catch-up, which took about 1.6 s of CPU time, and the signers' work for what the returning coordinators had sent.
