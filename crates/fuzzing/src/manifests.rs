@@ -20,7 +20,10 @@ pub fn check_input(bytes: &[u8]) -> bool {
 
     if check_manifest_update(&PEERS.manifest, &manifest).is_ok() {
         for (id, group) in PEERS.manifest.get_groups() {
-            assert_eq!(manifest.get_group(id).unwrap().descriptor, group.descriptor);
+            assert_eq!(
+                *manifest.get_group(id).unwrap().descriptor,
+                *group.descriptor
+            );
         }
     }
     if validate_manifest(&manifest).is_ok() {
@@ -29,7 +32,10 @@ pub fn check_input(bytes: &[u8]) -> bool {
             let extract = Manifest::new(extractor.extract_for_signer(signer_index)).unwrap();
             validate_manifest(&extract).unwrap();
             for (id, group) in extract.get_groups() {
-                assert_eq!(manifest.get_group(id).unwrap().descriptor, group.descriptor);
+                assert_eq!(
+                    *manifest.get_group(id).unwrap().descriptor,
+                    *group.descriptor
+                );
             }
         }
     }

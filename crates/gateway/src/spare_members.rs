@@ -130,7 +130,7 @@ impl SettledOutages {
 pub fn count_spare_members(group: &Group, unavailable_mask: u64) -> i32 {
     group.member_names.len() as i32
         - unavailable_mask.count_ones() as i32
-        - i32::from(group.descriptor.threshold)
+        - i32::from(group.entry.threshold)
 }
 
 #[cfg(test)]

@@ -53,11 +53,11 @@ impl RoundId {
     /// `None` if the round is not bound, or not to this group.
     pub fn get_bound_mask(&self, group: &Group) -> Option<u64> {
         let binding = u64::from_le_bytes(*self.boot_id.0.last_chunk()?);
-        let (mask, descriptor) = (binding ^ get_group_tag(group), &group.descriptor);
+        let mask = binding ^ get_group_tag(group);
         (self.is_bound()
-            && mask.count_ones() == u32::from(descriptor.threshold)
-            && mask & !descriptor.get_member_mask() == 0)
-            .then_some(mask)
+            && mask.unbounded_shr(group.signer_indexes.len() as u32) == 0
+            && mask.count_ones() == u32::from(group.entry.threshold))
+        .then_some(mask)
     }
 
     /// Returns whether a package of this round may list the members of `member_mask`.

@@ -146,7 +146,7 @@ impl StoreReader {
     }
 
     pub(crate) fn count_missing_enrollments(&self, group: &Group, unenrolled_mask: u64) -> usize {
-        let member_count = group.descriptor.members.len();
+        let member_count = group.signer_indexes.len();
         // A leader of release 0.3.0 opens no case until all members have enrolled.
         let required_count = match self.get_command_version() {
             ..4 => member_count,

@@ -41,7 +41,7 @@ impl GroupCensus {
             mask << 1 | u64::from(self.is_offline[*index as usize])
         });
         let missing_mask = offline_mask | unenrolled_mask | group.retired_member_mask;
-        group.descriptor.get_fault_tolerance() as i32 - missing_mask.count_ones() as i32
+        group.get_fault_tolerance() as i32 - missing_mask.count_ones() as i32
     }
 
     /// Adds `difference` to the count that has the group with `index`.

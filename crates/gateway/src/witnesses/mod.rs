@@ -182,12 +182,11 @@ impl WitnessMonitor {
         let count_heard_members = |group: &Group| {
             // If t members have stored a checkpoint, at most n - t run release 0.3.0. So any t that
             // include no more of those include one that has stored it.
-            let max_legacy_count =
-                group.descriptor.members.len() - usize::from(group.descriptor.threshold);
+            let max_legacy_count = group.get_fault_tolerance();
             let is_legacy =
                 |key: &PublicKey| self.schedule.is_of_earlier_release(key) && !has_reported(key);
-            count_members(group, has_reported)
-                + count_members(group, is_legacy).min(max_legacy_count)
+            count_members(&self.edition.manifest, group, has_reported)
+                + count_members(&self.edition.manifest, group, is_legacy).min(max_legacy_count)
         };
         match find_closest_group(manifest, count_heard_members) {
             Some((group, missing_count @ 1..)) if history.has_member_witnesses() => {
@@ -227,7 +226,9 @@ impl WitnessMonitor {
         let has_stored = |key: &PublicKey| self.schedule.get_stored_position(key).is_some();
         matches!(
             find_closest_group(&self.edition.manifest, |group| count_members(
-                group, has_stored
+                &self.edition.manifest,
+                group,
+                has_stored
             )),
             Some((_, 0))
         )
@@ -248,15 +249,24 @@ impl WitnessMonitor {
             || coordinator_keys.all(|key| self.schedule.is_of_earlier_release(key)))
             && (!history.has_member_witnesses()
                 || matches!(
-                    find_closest_group(manifest, |group| count_members(group, has_stored)),
+                    find_closest_group(manifest, |group| count_members(
+                        &self.edition.manifest,
+                        group,
+                        has_stored
+                    )),
                     None | Some((_, 0))
                 ))
     }
 }
 
-fn count_members(group: &Group, is_counted: impl Fn(&PublicKey) -> bool) -> usize {
-    (group.descriptor.members.iter())
-        .filter(|member| is_counted(&member.operator_key))
+fn count_members(
+    manifest: &Manifest,
+    group: &Group,
+    is_counted: impl Fn(&PublicKey) -> bool,
+) -> usize {
+    let signers = &manifest.get_document().signers;
+    (group.signer_indexes.iter())
+        .filter(|index| is_counted(&signers[**index as usize].key))
         .count()
 }
 
@@ -271,8 +281,7 @@ fn find_closest_group(
         .values()
         .filter(|group| !group.retired)
     {
-        let missing_count =
-            usize::from(group.descriptor.threshold).saturating_sub(get_count(group));
+        let missing_count = usize::from(group.entry.threshold).saturating_sub(get_count(group));
         if closest.is_none_or(|(_, count)| missing_count < count) {
             closest = Some((group, missing_count));
         }

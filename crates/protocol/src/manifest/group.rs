@@ -1,6 +1,6 @@
 //! One group of the manifest, with its names resolved.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use foldhash::{HashMap, HashMapExt};
 
@@ -12,7 +12,9 @@ use crate::{
 
 #[derive(Debug)]
 pub struct Group {
-    pub descriptor: GroupDescriptor,
+    /// In a large manifest it is built at its first use, since it takes as much memory as all the rest.
+    /// A scan of all groups reads `entry` and `signer_indexes` instead.
+    pub descriptor: LazyLock<GroupDescriptor, Box<dyn FnOnce() -> GroupDescriptor + Send>>,
     pub descriptor_hash: Hash,
     /// The signer name of each member, by member index.
     pub member_names: Vec<Name>,
@@ -33,19 +35,26 @@ pub struct Group {
 /// Resolves the names in a document's groups.
 pub(super) struct NameIndex<'a> {
     document: &'a ManifestDocument,
-    /// The index and the organization, which has one allocation for each text.
-    signers: HashMap<&'a str, (u32, Arc<str>)>,
+    signers: Arc<SignerTable>,
     requesters: HashMap<&'a str, u32>,
+    /// Whether enough groups share `signers` that keeping it costs less than their descriptors.
+    defers_descriptors: bool,
+}
+
+struct SignerTable {
+    deployment_id: Name,
+    /// The index, the key, and the organization, which has one allocation for each text.
+    signers: HashMap<Name, (u32, PublicKey, Arc<str>)>,
 }
 
 impl<'a> NameIndex<'a> {
-    /// Fails with the repeated name of a requester.
-    pub fn new(document: &'a ManifestDocument) -> Result<Self, &'a Name> {
+    /// Prepares for `group_count` groups. Fails with the repeated name of a requester.
+    pub fn new(document: &'a ManifestDocument, group_count: usize) -> Result<Self, &'a Name> {
         let mut organizations = HashMap::<&str, Arc<str>>::with_capacity(document.signers.len());
         let signers = document.signers.iter().zip(0..).map(|(entry, index)| {
             let text = entry.organization.as_str();
             let organization = organizations.entry(text).or_insert_with(|| text.into());
-            (&*entry.name, (index, organization.clone()))
+            (entry.name.clone(), (index, entry.key, organization.clone()))
         });
         let mut requesters = HashMap::with_capacity(document.requesters.len());
         for (entry, index) in document.requesters.iter().zip(0..) {
@@ -55,15 +64,66 @@ impl<'a> NameIndex<'a> {
         }
         Ok(Self {
             document,
-            signers: signers.collect(),
+            signers: Arc::new(SignerTable {
+                deployment_id: document.deployment_id.clone(),
+                signers: signers.collect(),
+            }),
             requesters,
+            defers_descriptors: group_count > document.signers.len(),
         })
+    }
+}
+
+impl SignerTable {
+    /// Also returns the name and the signer index of each member.
+    fn build_descriptor(
+        &self,
+        entry: &GroupEntry,
+    ) -> Result<(GroupDescriptor, Vec<Name>, Vec<u32>), String> {
+        let mut sorted_entries: Vec<_> = entry.members.iter().collect();
+        sorted_entries.sort_by_key(|member| member.identifier.get_sort_key());
+        let mut signer_indexes = Vec::with_capacity(sorted_entries.len());
+        let mut members: Vec<Member> = Vec::with_capacity(sorted_entries.len());
+        let mut member_names = Vec::with_capacity(sorted_entries.len());
+        for member in sorted_entries {
+            let (signer_index, operator_key, organization) = (self.signers.get(&member.signer))
+                .ok_or_else(|| format!("member {} is not listed in signers", member.signer))?;
+            if (members.iter()).any(|other| Arc::ptr_eq(&other.organization, organization)) {
+                return Err(format!(
+                    "organization {organization:?} has more than one member"
+                ));
+            }
+            if (members.last()).is_some_and(|previous| previous.identifier == member.identifier) {
+                return Err(format!("identifier {} is repeated", member.identifier));
+            }
+            member_names.push(member.signer.clone());
+            signer_indexes.push(*signer_index);
+            members.push(Member {
+                identifier: member.identifier,
+                organization: organization.clone(),
+                operator_key: *operator_key,
+                verifying_share: member.verifying_share,
+            });
+        }
+        let descriptor = GroupDescriptor {
+            deployment_id: self.deployment_id.clone(),
+            group_id: entry.id.clone(),
+            threshold: entry.threshold,
+            group_key: entry.group_key,
+            members,
+        };
+        Ok((descriptor, member_names, signer_indexes))
     }
 }
 
 impl Group {
     pub fn get_id(&self) -> &Name {
-        &self.descriptor.group_id
+        &self.entry.id
+    }
+
+    /// Equals [`GroupDescriptor::get_fault_tolerance`], and does not build the descriptor.
+    pub fn get_fault_tolerance(&self) -> usize {
+        self.signer_indexes.len() - usize::from(self.entry.threshold)
     }
 
     /// Returns whether `statement` certifies another key or name, which no member may sign.
@@ -97,38 +157,10 @@ impl Group {
             ));
         }
 
-        let mut sorted_entries: Vec<_> = entry.members.iter().collect();
-        sorted_entries.sort_by_key(|member| member.identifier.get_sort_key());
-        let mut signer_indexes = Vec::with_capacity(sorted_entries.len());
-        let mut members: Vec<Member> = Vec::with_capacity(sorted_entries.len());
-        let mut member_names = Vec::with_capacity(sorted_entries.len());
-        let mut retired_member_mask = 0;
-        for member in sorted_entries {
-            let (signer_index, organization) = (names.signers.get(&*member.signer))
-                .ok_or_else(|| format!("member {} is not listed in signers", member.signer))?;
-            let signer = &names.document.signers[*signer_index as usize];
-            if (members.iter()).any(|other| Arc::ptr_eq(&other.organization, organization)) {
-                return Err(format!(
-                    "organization {:?} has more than one member",
-                    signer.organization
-                ));
-            }
-            if members
-                .last()
-                .is_some_and(|previous| previous.identifier == member.identifier)
-            {
-                return Err(format!("identifier {} is repeated", member.identifier));
-            }
-            retired_member_mask |= u64::from(signer.retired) << members.len();
-            member_names.push(member.signer.clone());
-            signer_indexes.push(*signer_index);
-            members.push(Member {
-                identifier: member.identifier,
-                organization: organization.clone(),
-                operator_key: signer.key,
-                verifying_share: member.verifying_share,
-            });
-        }
+        let (descriptor, member_names, signer_indexes) = names.signers.build_descriptor(entry)?;
+        let retired_member_mask = signer_indexes.iter().rev().fold(0, |mask, index| {
+            mask << 1 | u64::from(names.document.signers[*index as usize].retired)
+        });
 
         let mut requester_keys = Vec::with_capacity(entry.requesters.len());
         let mut requester_indexes = Vec::with_capacity(entry.requesters.len());
@@ -142,17 +174,23 @@ impl Group {
             }
         }
 
-        let descriptor = GroupDescriptor {
-            deployment_id: names.document.deployment_id.clone(),
-            group_id: entry.id.clone(),
-            threshold: entry.threshold,
-            group_key: entry.group_key,
-            members,
-        };
+        // One call of the hash function is faster than one for each field.
+        let descriptor_hash = Hash::digest(&descriptor.to_canonical_bytes());
+        let get_descriptor: Box<dyn FnOnce() -> GroupDescriptor + Send> =
+            if names.defers_descriptors {
+                let (signers, entry) = (names.signers.clone(), entry.clone());
+                Box::new(move || {
+                    signers
+                        .build_descriptor(&entry)
+                        .expect("it was built before")
+                        .0
+                })
+            } else {
+                Box::new(move || descriptor)
+            };
         Ok(Self {
-            // One call of the hash function is faster than one for each field.
-            descriptor_hash: Hash::digest(&descriptor.to_canonical_bytes()),
-            descriptor,
+            descriptor_hash,
+            descriptor: LazyLock::new(get_descriptor),
             member_names,
             retired_member_mask,
             formats: entry.formats.clone(),

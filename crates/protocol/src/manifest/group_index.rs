@@ -42,7 +42,7 @@ impl GroupIndex {
 
         // Each chunk has its own index, so that threads do not share its reference counts.
         let resolve_chunk = |positions: &&[usize]| {
-            let names = NameIndex::new(document)
+            let names = NameIndex::new(document, positions.len())
                 .map_err(|name| create_entry_error("requester", name, "the name is repeated"))?;
             Ok(Vec::from_iter(positions.iter().map(|position| {
                 let entry = &document.groups[*position];
@@ -56,7 +56,8 @@ impl GroupIndex {
                 }
             })))
         };
-        let chunk_length = MIN_GROUPS_PER_THREAD.max(document.requesters.len());
+        let chunk_length =
+            MIN_GROUPS_PER_THREAD.max(document.requesters.len() + 2 * document.signers.len());
         let mut chunks = Vec::from_iter(changed_indexes.chunks(chunk_length));
         // The requesters' names are checked even if no group has changed.
         chunks.resize(chunks.len().max(1), &[]);
@@ -68,7 +69,7 @@ impl GroupIndex {
         for group in replaced_indexes.filter_map(|position| index.groups.get(position)) {
             index.groups_by_id.remove(group.get_id());
             index.indexes_by_hash.remove(&group.descriptor_hash);
-            index.group_keys.remove(&group.descriptor.group_key);
+            index.group_keys.remove(&group.entry.group_key);
             index.retired_count -= usize::from(group.retired);
         }
         index.groups.truncate(document.groups.len());
@@ -93,7 +94,7 @@ impl GroupIndex {
         if self.groups_by_id.insert(id, group.clone()).is_some() {
             return Err("the id is repeated".to_owned());
         }
-        if !self.group_keys.insert(group.descriptor.group_key) {
+        if !self.group_keys.insert(group.entry.group_key) {
             return Err("another group has the same group_key".to_owned());
         }
         (self.indexes_by_hash).insert(group.descriptor_hash, position as u32);

@@ -1,9 +1,14 @@
 //! Incremental editions: what they cost, by counts, and what a node's files keep of them.
 
-use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::Path,
+    sync::{Arc, LazyLock},
+};
 
 use frostproof_dealer::{DealerOptions, Deployment};
-use frostproof_protocol::{EditionChange, Manifest, ManifestDocument, Record};
+use frostproof_protocol::{Canonical, EditionChange, Manifest, ManifestDocument, Record};
 use frostproof_provision::*;
 
 /// Enough for a manifest to be cached.
@@ -90,6 +95,14 @@ fn added_group_is_the_only_one_that_is_resolved_sent_and_written() {
     let (base, files) = (node.manifest.clone(), node.read_files());
     node.add_group();
     assert_eq!(node.manifest.iter_changed_groups(Some(&base)).count(), 1);
+    let restarted = node.restart().unwrap();
+    let groups = restarted.get_ordered_groups().iter();
+    assert_eq!(
+        groups
+            .filter_map(|group| LazyLock::get(&group.descriptor))
+            .count(),
+        0
+    );
 
     let [old, new] = [&*base, &*node.manifest].map(Extractor::new);
     let record_counts = (0..6).map(|index| {
@@ -147,6 +160,9 @@ fn shared_groups_equal_those_that_are_resolved_again() {
             .filter(|group| !group.retired);
         assert_eq!(shared.count_active_groups(), active_groups.count());
         let describe_groups = |manifest: &Manifest| {
+            for group in manifest.get_ordered_groups() {
+                assert_eq!(group.descriptor.compute_hash(), group.descriptor_hash);
+            }
             let groups = manifest.get_groups().values();
             let indexed = groups.map(|group| manifest.get_group_by_hash(&group.descriptor_hash));
             format!(
