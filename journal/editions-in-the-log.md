@@ -79,5 +79,7 @@ The fault tests gave each gateway its own manifest with the addresses of its pro
 
 ## Left for later
 
+[Incremental editions](incremental-editions.md) have since replaced the linked records and their multiset hash.
+
 Only the log's cost follows the change. A publication still sends, parses and hashes the whole manifest, and each gateway still writes a whole copy, with which
 it starts before its store has caught up. The signatures of all extracts change with each serial, at about 140 bytes for each signer.
