@@ -13,6 +13,7 @@ use super::{
     latency::Latency,
     pool::{Pool, RESERVE_SIZE},
 };
+use crate::requests::MAX_BATCH_SIZE;
 
 /// The expected time of one round at a signer, on one core.
 pub const SERVICE_TIME: Duration = Duration::from_micros(300);
@@ -111,9 +112,13 @@ impl Link {
         let may_use_reserve =
             class == TrafficClass::Single || self.pending_costs[class as usize] == 0;
         self.pool.len() > if may_use_reserve { 0 } else { RESERVE_SIZE }
-            && (class != TrafficClass::Backfill
-                || ((self.pending_costs[class as usize] / ROUND_COST) as usize)
-                    < (self.backfill_window).compute_round_count(self.get_unloaded_latency()))
+            && self.fits_window(class, 1)
+    }
+
+    fn fits_window(&self, class: TrafficClass, round_count: usize) -> bool {
+        class != TrafficClass::Backfill
+            || (self.pending_costs[class as usize] / ROUND_COST) as usize + round_count
+                <= (self.backfill_window).compute_round_count(self.get_unloaded_latency())
     }
 
     /// Returns the time of a round that waits for no backfill. It follows a path that has become longer.
@@ -131,6 +136,8 @@ impl Link {
     ) -> bool {
         let pending_cost = self.sum_pending_costs(class);
         self.has_commitment(class)
+            // Otherwise each reply would start a batch of its own size, as in TCP's silly window syndrome.
+            && self.fits_window(class, MAX_BATCH_SIZE)
             && (size_class == SizeClass::Small
                 || self.transfer_cost.max(pending_cost / PENDING_WINDOW_COUNT)
                     < WINDOW >> u32::from(has_backlog))
@@ -235,6 +242,11 @@ mod tests {
             round_count += 1;
         }
         assert!(link.has_commitment(TrafficClass::Single));
+        for round_counter in 0..MAX_BATCH_SIZE as u64 {
+            assert!(!link.has_capacity(TrafficClass::Backfill, SizeClass::Small, true));
+            link.remove_round(round_counter, TrafficClass::Backfill, ROUND_COST);
+        }
+        assert!(link.has_capacity(TrafficClass::Backfill, SizeClass::Small, true));
         round_count
     }
 
