@@ -30,7 +30,7 @@ const MAX_SMALL_COST: Cost = 2 * ROUND_COST;
 /// until the signer is busy, as the congestion window of BBR does.
 const POOL_GAIN: f32 = 1.5;
 
-/// The backfill rounds that may wait at a signer: a quantum for each of its two stages.
+/// The backfill rounds that may wait at a signer: two quanta for each of its two stages.
 const BACKFILL_QUEUE_ROUND_COUNT: usize = 256;
 /// A signer replies to a quantum at once, so a shorter interval would not show its rate.
 const MIN_RATE_INTERVAL: Duration = Duration::from_millis(20);

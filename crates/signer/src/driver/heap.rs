@@ -11,7 +11,7 @@ const TRIMMING_BLOCK_BYTES: usize = 64 << 10;
 /// glibc's default for both the trim threshold and the padding.
 const DEFAULT_TOP_BYTES: i32 = 128 << 10;
 /// Above what a worker allocates for a quantum.
-const BUSY_TRIM_THRESHOLD_BYTES: i32 = 3 << 20;
+const BUSY_TRIM_THRESHOLD_BYTES: i32 = 1536 << 10;
 /// Above a batch's buffers, and below a full header window.
 const MMAP_THRESHOLD_BYTES: i32 = 1 << 20;
 

@@ -10,10 +10,10 @@ use super::Signer;
 pub(super) const SINGLE_QUANTUM_ROUND_COUNT: usize = 16;
 /// Enough for one check of all their group commitments, and short enough to spread over many cores.
 const RELEASE_QUANTUM_ROUND_COUNT: usize = 32;
-/// No live round waits for a worker's quantum of backfill, so it can be longer.
-const BACKFILL_QUANTUM_ROUND_COUNT: usize = 128;
-/// The heap of each job's thread takes 2.6 MB, and this many sign 15,000 to 40,000 shares a second
-/// (`journal/signer-memory.md`).
+/// No live round waits for a worker's quantum of backfill, so it can be longer. Twice as many would save 8%
+/// of the CPU time, and take 6 MB more (`journal/signer-memory.md`).
+const BACKFILL_QUANTUM_ROUND_COUNT: usize = 64;
+/// The heap of each job's thread takes 1.4 MB, and this many sign 15,000 to 35,000 shares a second.
 pub const MAX_BACKFILL_JOB_COUNT: usize = 3;
 /// Without workers, a round waits for a quantum of other rounds before each of its stages.
 const NO_WORKER_QUANTUM_ROUND_COUNT: usize = 8;
