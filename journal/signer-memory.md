@@ -27,3 +27,41 @@ the second header goes to the leader, which was sent the first. If a write fails
 
 A coordinator now keeps at most 256 rounds of backfill, plus 1.5 times the replies of a round trip, in flight to one signer. The first version used the link's minimum round trip. In the model, a path that
 grew from 1 to 140 ms then kept its small window, and a backfill took 2.05 s in place of 1.78. It now uses the recent latency of pings and single requests.
+A selection also waits until the window has room for a whole batch, since each reply would otherwise start a batch of its own size. Neither that rule's gain nor a cost of the window showed above the noise.
+
+## The workers' heaps
+
+With both changes a signer still had 44 MB of anonymous memory, of which `heaptrack` found at most 17 in use. Each thread's arena keeps its own peak. The pool also had a thread for each core, although only five jobs
+ran: a thread that has just finished a job is not idle yet when the next one starts.
+
+Variants ran [side by side](signers-in-three-regimes.md#method), as 15 signers of 200 groups. Each block is one run.
+
+| variant | µs per share | anonymous MB |
+| --- | --- | --- |
+| five jobs, a thread for each core | 109 | 43 |
+| one arena | 113 | 21 |
+| three arenas | 111 | 28 |
+| mimalloc without huge pages | 102 | 107 |
+| the same, purging at once | 125 | 46 |
+| | | |
+| four jobs and threads, [fewer copies](signers-in-three-regimes.md#each-change), a zstd window of 64 KiB | 115 | 29 |
+| a trim threshold of 2 MiB in place of 8 | 117 | 28 |
+| quanta of 64 in place of 128 | 124 | 23 |
+| quanta of 64 and a threshold of 1 MiB | 126 | 20 |
+
+One arena was rejected, because every allocation of a live round could then wait for a preempted worker of low priority. **Chosen: three jobs, quanta of 64 and a threshold of 1.5 MiB.** The smaller quanta
+cost 8% of a signer's CPU time in a backfill, which is the price of the limit. Streaming a quantum's points through the weighted sum would allow 128 again.
+
+## Result
+
+On 32 virtual CPUs that compilers shared, with the `release` profile. The new programs also have other changes to the gateways and coordinators.
+
+| `bulk` | build | largest signer, MB | CPU ms per signature | signed/s |
+| --- | --- | --- | --- | --- |
+| 15 signers of 200 groups, 6 s | 0.3.0 | 18 | 3.32 | 5,465 |
+| | 43ac3f0 | 80, 102 | 2.06, 2.07 | 11,103, 11,681 |
+| | now | 30, 30 | 2.03, 2.14 | **9,658, 10,469** |
+| 600 signers of 24 groups, 15 s | now | 28 | 2.14 | 8,896 |
+
+The rate fell by 10 to 13% at equal CPU time: the nodes got fewer cores. Fewer threads of low priority get less of a contended machine, and an idle one was not measured. These runs fill a quarter of
+the header windows. Full ones add about 0.6 MB for each coordinator, by calculation. The `dist-signer` build has 3 MB less code resident.

@@ -43,3 +43,44 @@ The sparse column is at 0.36 requests/s per signer, and includes the first filli
 
 Runs on this machine differ by 30%. So variants of the signer run side by side in one cluster with uniform traffic, each as every second to fifth signer, and their CPU time is divided by their
 shares. Two copies of one program then differ by 1%. Compare only figures of one run.
+Different program files vary more: one pair differed by 6% in one run, and by nothing in another.
+
+## Each change
+
+Most are below that noise, so the table gives the part of the bulk profile that each addresses. Together, the first four took a share in bulk from 119 to 114 µs in one run. A lone round went from 536 to 502 µs in one run,
+and from 715 to 716 in another. **So a lone round has no proven gain.**
+
+| change | the code's part before |
+| --- | --- |
+| A pool's nonces are in a hash table, and only a full pool sorts them by age. | 2.3% |
+| The audit record takes the subjects without a copy, and the worker frees the round's arithmetic. | 2.8% |
+| Hex without a formatter, one buffer for a canonical hash, one read for each commitment, one allocation for a DSSE message. | 5% |
+| The archive's zstd window is 64 KiB. | 2.3% |
+| The audit log is extended in writes of 256 KiB. Records wait for that. | Timed by itself on a virtual disk: 3.8 ms for 1.25 MiB in writes of 64 KiB, 1.8 ms now, and 1.8 ms in one write. |
+
+## What a lone round's time depends on
+
+The same round takes 115 µs in a batch and 440 to 720 µs alone, by the host's load, and no function but the arithmetic has 4% of it. Each row is relative to its own run's control.
+
+| variant | a lone round | verdict |
+| --- | --- | --- |
+| fat LTO with one code generation unit | 11 and 12% less | The release archive has it. It doubles the build's time. |
+| `dist-signer`, which also optimizes for size | 13% less; 2% more in bulk | Unchanged. |
+| thin LTO | 6% less | Not adopted. |
+| `-C relro-level=partial -C link-arg=-Wl,-z,now`, which makes 46,000 calls through the GOT direct | 2 and 4% less | Within the noise. |
+| that, with the 737 sampled functions linked together | 10% less | Rejected: each build changes the symbols. With fat LTO it gained nothing, though the symbols may not have matched. |
+| no address randomization | 5% less | Only a measurement: a process with keys keeps it. |
+| mimalloc; huge pages for the heap; larger thread caches in glibc | 2% more; the same; the same | Rejected. |
+
+The wrong guess was again the allocator. It has 12% of the samples, but another one takes as long, so those are probably misses on memory that any allocator touches first. Only denser code helped.
+Coordinators with one or two threads for their links took 0.45 and 0.57 ms per signature against 0.60, but the p99 rose from 167 ms to 904 and 271.
+
+## Distance to the roofline
+
+| µs per share, with IFMA | cryptography | measured |
+| --- | --- | --- |
+| bulk | 38 warm and alone; 57 in the profile | about 120 |
+| a lone round | 71 warm and alone; 145 in the profile | 400 |
+
+A ratio of 2.5 in bulk leaves a signer about 52 µs beside today's coordinators and gateways, and a ratio of 2 under Zipf traffic about 140. Both are the cryptography's present cost, so removing all other work would
+only just reach them. They need fewer operations: one signature for a batch of authorizations, headers or envelopes, or several rounds for each wake-up.
