@@ -79,8 +79,13 @@ impl StoreReader {
         if let Some(group) = &filter.group {
             sources.push(self.create_group_source(std::slice::from_ref(group)));
         }
-        sources
-            .extend((filter.accepted_unix_ms.iter()).map(|times| self.create_time_source(times)));
+        // Few requests have one digest or id, and the page compares each one's time.
+        if let Some(times) = &filter.accepted_unix_ms
+            && filter.digest.is_none()
+            && filter.ids.is_none()
+        {
+            sources.push(self.create_time_source(times, filter.name.is_none()));
+        }
         if sources.is_empty() {
             sources.push(self.create_range_source(self.get_totals().pruned_count));
         }

@@ -15,11 +15,16 @@ use crate::{
 const MAX_NARROWED_PART_COUNT: usize = 16;
 
 impl StoreReader {
-    pub(super) fn create_time_source<'a>(&'a self, times: &'a Range<u64>) -> Source<'a> {
+    /// Narrowing reads thousands of index rows, so it pays only if the other sources are long.
+    pub(super) fn create_time_source<'a>(
+        &'a self,
+        times: &'a Range<u64>,
+        narrows: bool,
+    ) -> Source<'a> {
         let cache: OnceCell<Rc<[Range<u64>]>> = OnceCell::new();
         Source::new(1, move |end| {
             if cache.get().is_none() {
-                drop(cache.set(self.list_time_ranges(times, end)?.into()));
+                drop(cache.set(self.list_time_ranges(times, end, narrows)?.into()));
             }
             let ranges = cache.get().expect("it was set").clone();
             let indexes = (0..ranges.partition_point(|range| range.start < end)).rev();
@@ -32,7 +37,12 @@ impl StoreReader {
     }
 
     /// Returns ascending ranges that hold each such request below `end`, and some others.
-    fn list_time_ranges(&self, times: &Range<u64>, end: u64) -> io::Result<Vec<Range<u64>>> {
+    fn list_time_ranges(
+        &self,
+        times: &Range<u64>,
+        end: u64,
+        narrows: bool,
+    ) -> io::Result<Vec<Range<u64>>> {
         // In the order in which a request passes through the stages.
         let mut ranges = vec![self.get_indexed_sequences()];
         let recent_sequences = self.scan_recent(end, |recent| {
@@ -48,7 +58,7 @@ impl StoreReader {
                 continue;
             }
             let is_inside = times.start <= first_unix_ms && last_unix_ms < times.end;
-            if is_inside || narrowed_count == MAX_NARROWED_PART_COUNT {
+            if is_inside || !narrows || narrowed_count == MAX_NARROWED_PART_COUNT {
                 ranges.push(part.sequences);
             } else if let Some(segments) = self.backend.get_segments()
                 && let Some(record) =
