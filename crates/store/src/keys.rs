@@ -137,6 +137,10 @@ impl Table {
         self.build_key(&sequence.to_be_bytes())
     }
 
+    pub(crate) fn build_sequence_range(self, sequences: &Range<u64>) -> Range<Key> {
+        self.build_sequence_key(sequences.start)..self.build_sequence_key(sequences.end)
+    }
+
     /// A truncated hash keeps index keys short. Readers compare the label itself.
     pub(crate) fn build_label_prefix(self, label: &str) -> Key {
         let mut prefix = self.get_prefix();

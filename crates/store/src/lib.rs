@@ -27,6 +27,7 @@ mod publisher_index;
 mod reader;
 mod recent_requests;
 mod records;
+mod repair_wait;
 mod request_filter;
 mod request_lookup;
 mod request_origin;

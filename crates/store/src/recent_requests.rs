@@ -14,7 +14,8 @@ use frostproof_protocol::RequestId;
 
 use crate::{
     Outcome, Request, RequestOrigin, RequestStatus, StoreReader,
-    keys::Table,
+    backend::Backend,
+    keys::{Table, parse_sequence},
     records::StoredHeader,
     segments::tables::SegmentState,
     term_index::{SubjectTerms, Term},
@@ -41,8 +42,10 @@ pub(crate) struct RecentRequests {
     /// Readers ignore the earlier ones, which are deleted, and the later ones, which are of the running
     /// batch and not yet in the working set.
     pub(crate) visible_sequences: Range<u64>,
-    /// Set while it is empty because values were damaged at the start. Those that are not repaired yet.
+    /// Set while it is empty because values or segments were damaged at the start. Those that are not repaired yet.
     pub(crate) damaged_keys: Option<BTreeSet<Bytes>>,
+    /// Set while a command waits for the repair of a segment. It describes the damage.
+    pub(crate) awaited_segment: Option<String>,
     /// Both as of the last batch.
     pub(crate) incarnation: u128,
     pub(crate) segment_state: Option<SegmentState>,
@@ -58,6 +61,35 @@ impl RecentRequest {
             origin: origin.map(Arc::new),
             outcome: reader.read(&Table::Outcome.build_sequence_key(sequence))?,
             subject_terms: Arc::default(),
+        })
+    }
+
+    /// Yields the requests from the start of `sequences`, up to the first that lacks a flushed value.
+    pub(crate) fn scan_finished(
+        backend: &dyn Backend,
+        sequences: &Range<u64>,
+    ) -> impl Iterator<Item = io::Result<Self>> + use<> {
+        let mut scans = [Table::Header, Table::Statement, Table::Outcome]
+            .map(|table| backend.scan_flushed(table.build_sequence_range(sequences)));
+        sequences.clone().map_while(move |sequence| {
+            let [header, statement, outcome] = scans.each_mut().map(|scan| {
+                let entry = scan
+                    .next()?
+                    .map(|(key, value)| (parse_sequence(&key) == sequence).then_some(value));
+                entry.transpose()
+            });
+            let (header, statement, outcome) = (header?, statement?, outcome?);
+            let decode_values = || {
+                let StoredHeader { header, origin } = borsh::from_slice(&header?)?;
+                let statement = borsh::from_slice(&statement?)?;
+                Ok(Self {
+                    request: Arc::new(Request { header, statement }),
+                    origin: origin.map(Arc::new),
+                    outcome: Some(borsh::from_slice(&outcome?)?),
+                    subject_terms: Arc::default(),
+                })
+            };
+            Some(decode_values())
         })
     }
 
@@ -124,7 +156,7 @@ impl StoreReader {
     pub(crate) fn check_recent_loaded(&self) -> io::Result<()> {
         match self.lock_recent().damaged_keys {
             Some(_) => Err(io::Error::other(
-                "recent requests are damaged, and await a peer's copy",
+                "stored requests are damaged, and await a peer's copy",
             )),
             None => Ok(()),
         }

@@ -42,11 +42,9 @@ impl Applier<'_> {
         };
         for sequence in segments.terms.find_id(id)? {
             if sequence >= pruned_count
-                && let Some(location) = (self.transaction).find_segment_row(
-                    segments,
-                    sequence,
-                    ArchiveAccess::Allowed,
-                )?
+                && let Some(location) = self.reader.read_with_repair(|| {
+                    (self.transaction).find_segment_row(segments, sequence, ArchiveAccess::Allowed)
+                })?
                 && location.row.id == *id
             {
                 return Ok(Some((&location).into()));

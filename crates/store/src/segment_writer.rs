@@ -36,7 +36,7 @@ const MAX_SEGMENT_REQUEST_COUNT: usize = 8192;
 /// A larger request has a segment of its own, so each file fits into one message between gateways.
 const MAX_SEGMENT_BYTES: usize = 8 << 20;
 const MAX_CLOSED_COUNT: usize = 2;
-const MAX_MOVE_COUNT: usize = 256;
+const MAX_MOVE_COUNT: usize = 512;
 const MAX_MOVE_BYTES: usize = 1 << 20;
 
 /// Each batch frees this many released requests more than it has commands.
@@ -83,9 +83,8 @@ impl SegmentWriter {
             .collect();
         let mut sequences = closed_sequences.clone();
         for range in state.list_unclosed_ranges(totals) {
-            let [start, end] =
-                [range.start, range.end].map(|sequence| Table::Header.build_sequence_key(sequence));
-            for entry in backend.scan(start..end, Order::Ascending) {
+            for entry in backend.scan(Table::Header.build_sequence_range(&range), Order::Ascending)
+            {
                 sequences.insert(parse_sequence(&entry?.0));
             }
         }
@@ -247,8 +246,18 @@ impl Applier<'_> {
             return Ok(false);
         }
         let mut moved_bytes = 0;
-        for sequence in self.get_indexed_sequences().take(MAX_MOVE_COUNT) {
-            let recent = RecentRequest::load(&self.transaction, sequence)?;
+        let (indexed, backend) = (self.get_indexed_sequences(), &*self.reader.backend);
+        let sequences = indexed.start..indexed.end.min(indexed.start + MAX_MOVE_COUNT as u64);
+        // Reading each value by itself would take most of the time.
+        let mut scanned = RecentRequest::scan_finished(backend, &sequences).fuse();
+        // An entry there is written with its outcome, so this later scan has those of `scanned`.
+        let time_range = Table::UnconfirmedFinishTime.build_sequence_range(&sequences);
+        let has_unconfirmed_time = backend.scan_flushed(time_range).next().is_some();
+        for sequence in sequences {
+            let (recent, is_scanned) = match scanned.next() {
+                Some(recent) => (recent?, true),
+                None => (RecentRequest::load(&self.transaction, sequence)?, false),
+            };
             let Some(outcome) = recent
                 .outcome
                 .as_ref()
@@ -260,7 +269,9 @@ impl Applier<'_> {
             if matches!(outcome.result, RequestResult::Refused { .. }) {
                 (self.transaction).delete(Table::Refused.build_sequence_key(sequence));
             }
-            self.delete_index_entry(Table::UnconfirmedFinishTime, sequence)?;
+            if has_unconfirmed_time || !is_scanned {
+                self.delete_index_entry(Table::UnconfirmedFinishTime, sequence)?;
+            }
             (build_label_keys(header, recent.origin.as_deref(), sequence))
                 .chain([Table::RequestId.build_key(&header.id)])
                 .for_each(|key| self.transaction.delete(key));
@@ -308,7 +319,9 @@ impl Applier<'_> {
         for mut record in self.transaction.list_segments_with(&sequences)? {
             let segments =
                 (self.reader.backend.get_segments()).expect("a store with a segment has files");
-            let rows = segments.list_rows(&record, &sequences)?;
+            let rows = self
+                .reader
+                .read_with_repair(|| segments.list_rows(&record, &sequences))?;
             deleted_count += rows.len() as u64;
             record.live_count -= rows.len() as u32;
             tombstones.extend(

@@ -1,13 +1,6 @@
 //! Applies batches of commands atomically, and connects the store to the replicated log.
 
-use std::{
-    collections::BTreeSet,
-    io,
-    path::Path,
-    sync::Arc,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeSet, io, path::Path, sync::Arc, thread, time::Instant};
 
 use bytes::Bytes;
 use frostproof_replication::{AppliedPosition, StateMachine, ValueStore};
@@ -21,14 +14,20 @@ use crate::{
     completeness::verify_sample,
     keys::Table,
     packed_commands::{pack_responses, unpack_command},
+    repair_wait::REPAIR_TIMEOUT,
     segment_writer::SegmentWriter,
-    segments::tables::complete_term_index,
+    segments::{parts::Part, tables::complete_term_index},
     transaction::Transaction,
     working_set::WorkingSet,
 };
 
-/// Without progress. Commands are applied only while a majority is connected, so it suffices for a call to each peer.
-const REPAIR_TIMEOUT: Duration = Duration::from_secs(20);
+/// What a load does about a segment that the term index lacks, and that has no intact file.
+#[derive(PartialEq)]
+enum LostSegments {
+    Fail,
+    /// The store answers and applies nothing until a peer has supplied the index file.
+    Await,
+}
 
 /// The single writer of the applied state.
 pub struct Store<B = DiskBackend> {
@@ -193,11 +192,11 @@ impl<B: Backend> Store<B> {
             position: None,
             unwritten_history: None,
         };
-        store.reload()?;
+        store.reload(LostSegments::Await)?;
         Ok(store)
     }
 
-    /// Which ids are stored, and where a segment ends, depends on each recent request.
+    /// Which ids are stored, and where a segment ends, depends on each recent request and each index file.
     fn wait_for_repair(&mut self) -> io::Result<()> {
         let count_damaged = |reader: &StoreReader| {
             reader
@@ -209,12 +208,13 @@ impl<B: Backend> Store<B> {
         let (mut last_count, mut deadline) = (usize::MAX, Instant::now());
         while let Some(count) = count_damaged(&self.reader) {
             if count == 0 {
-                self.reload()?;
+                self.reload(LostSegments::Fail)?;
             } else if count < last_count {
                 (last_count, deadline) = (count, Instant::now() + REPAIR_TIMEOUT);
             } else if Instant::now() >= deadline {
                 return Err(create_corruption_error(format_args!(
-                    "{count} values of recent requests fail their checksum, and no peer has supplied them"
+                    "{}, and no peer has supplied them",
+                    self.reader.describe_awaited_repair().unwrap_or_default()
                 )));
             } else {
                 thread::sleep(REPAIR_TIMEOUT / 1000);
@@ -223,7 +223,7 @@ impl<B: Backend> Store<B> {
         Ok(())
     }
 
-    fn reload(&mut self) -> io::Result<()> {
+    fn reload(&mut self, lost_segments: LostSegments) -> io::Result<()> {
         let (index, checkpoint) = read_checkpoint(&*self.backend)?.unzip();
         let Checkpoint {
             metadata,
@@ -232,8 +232,14 @@ impl<B: Backend> Store<B> {
             command_version,
         } = checkpoint.unwrap_or_default();
         self.position = index.map(|index| AppliedPosition { index, metadata });
-        complete_term_index(&*self.backend, totals.pruned_count)?;
-        let damaged_keys = SegmentWriter::list_damaged_keys(&*self.backend, &totals)?;
+        let mut damaged_keys = SegmentWriter::list_damaged_keys(&*self.backend, &totals)?;
+        for (number, error) in complete_term_index(&*self.backend, totals.pruned_count)? {
+            if lost_segments == LostSegments::Fail {
+                return Err(error);
+            }
+            tracing::error!(%error, "cannot index a segment");
+            damaged_keys.push(Part::Index.build_key(number));
+        }
         let (mut segment_writer, mut recent) = match damaged_keys.is_empty() {
             true => SegmentWriter::load(&*self.backend, &totals)?,
             false => Default::default(),
@@ -246,7 +252,7 @@ impl<B: Backend> Store<B> {
         } else {
             tracing::error!(
                 value_count = damaged_keys.len(),
-                "recent requests are damaged; asking the peers for them"
+                "stored requests are damaged; asking the peers for them"
             );
             recent.segment_state = Transaction::new(&*self.backend).read_segment_state()?;
             recent.damaged_keys = Some(damaged_keys.into_iter().collect());
@@ -334,6 +340,6 @@ impl StateMachine for Store<DiskBackend> {
 
     fn install_snapshot(&mut self, sink: IncomingSnapshot) -> io::Result<()> {
         self.backend.install_generation(sink.generation)?;
-        self.reload()
+        self.reload(LostSegments::Fail)
     }
 }

@@ -71,17 +71,20 @@ impl SegmentTasks {
     }
 
     pub(super) async fn run(self) {
-        let _ = (self
-            .replica
-            .watch_status()
-            .wait_for(|status| status.is_ready()))
-        .await;
-        tokio::join!(
-            self.move_indexed_requests(),
-            self.maintain_files(),
-            self.scrub_files(),
-            self.repair_files()
-        );
+        let run_when_ready = async {
+            let _ = (self
+                .replica
+                .watch_status()
+                .wait_for(|status| status.is_ready()))
+            .await;
+            tokio::join!(
+                self.move_indexed_requests(),
+                self.maintain_files(),
+                self.scrub_files()
+            );
+        };
+        // The gateway may not become ready before a repair.
+        tokio::join!(run_when_ready, self.repair_files());
     }
 
     /// The leader moves the requests of earlier releases, a few at a time.

@@ -155,6 +155,18 @@ impl Backend for DiskBackend {
         self.create_range_view(range).into_entries(order)
     }
 
+    fn scan_flushed(&self, range: Range<Key>) -> Entries {
+        let generation = self.get_generation();
+        let view = DiskView {
+            range,
+            buffered_changes: Changes::new(),
+            engine_view: generation.engine.create_view(),
+            generation,
+            damage: self.damage.clone(),
+        };
+        view.into_entries(Order::Ascending)
+    }
+
     fn write(&self, writes: WriteBatch) -> io::Result<()> {
         self.get_generation().write_buffer.write(writes)
     }

@@ -61,6 +61,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Reads no disk, and may err only towards true. `key` is of `Table::RequestId`.
     fn may_contain_id(&self, key: &[u8]) -> bool;
     fn scan(&self, range: Range<Key>, order: Order) -> Entries;
+
+    /// Ascending, in the state after some earlier batch. Unlike `scan`, it does not read the write buffer.
+    fn scan_flushed(&self, range: Range<Key>) -> Entries {
+        self.scan(range, Order::Ascending)
+    }
     /// Atomic, and not yet durable on return.
     fn write(&self, batch: WriteBatch) -> io::Result<()>;
     /// Verifies the first stored requests from about `sequence` on, and reports no damage. Returns

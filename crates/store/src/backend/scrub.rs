@@ -91,18 +91,25 @@ impl ValueStore for Scrubber {
     /// Fails if a segment's file has another hash, or a record of the value log another length.
     fn repair_value(&self, key: &[u8], value: Bytes) -> io::Result<()> {
         match Part::parse_key(key) {
-            Some((number, part)) => (self.find_segment(number)?)
-                .map_or(Ok(()), |(segments, record)| {
-                    segments.import_file(&record, part.get_kind(), &value)
-                }),
-            None if is_paged(key) => {
-                self.0.get_generation().engine.rewrite_value(key, &value)?;
-                (self.1.lock_recent().damaged_keys.as_mut()).map(|keys| keys.remove(key));
-                Ok(())
+            Some((number, part)) => {
+                if let Some((segments, record)) = self.find_segment(number)? {
+                    segments.import_file(&record, part.get_kind(), &value)?;
+                }
             }
-            None => Err(io::Error::other(format!(
-                "key {key:02x?} has no repairable value"
-            ))),
+            None if is_paged(key) => self.0.get_generation().engine.rewrite_value(key, &value)?,
+            None => {
+                return Err(io::Error::other(format!(
+                    "key {key:02x?} has no repairable value"
+                )));
+            }
         }
+        if let Some(keys) = &mut self.1.lock_recent().damaged_keys {
+            // A data file yields the index file too.
+            match Part::parse_key(key) {
+                Some((number, _)) => keys.remove(&Part::Index.build_key(number)),
+                None => keys.remove(key),
+            };
+        }
+        Ok(())
     }
 }

@@ -21,6 +21,7 @@ use itertools::{EitherOrBoth, Itertools};
 use super::{
     Entries, Order, WriteBatch,
     changes::{is_release, sort_changes},
+    locator_page::PAGED_TABLES,
 };
 use crate::keys::{Key, is_single_use};
 
@@ -88,9 +89,14 @@ impl WriteBuffer {
 
     /// Returns the changes in `range` that the engine may lack.
     pub(super) fn copy_changes(&self, range: &Range<Key>) -> Changes {
+        // Most entries are of other tables, which their first byte shows.
+        let tables = range.start[0]..=range.end[0];
+        let has_values = (PAGED_TABLES.iter()).any(|table| tables.contains(&(*table as u8)));
         let state = self.shared.lock_state();
         (state.flushing.iter().chain(&state.active))
-            .filter(|(key, _)| range.contains(key) || is_release(key))
+            .filter(|(key, _)| {
+                tables.contains(&key[0]) && range.contains(key) || has_values && is_release(key)
+            })
             .map(|(key, value)| (key.clone(), value.clone()))
             .collect()
     }

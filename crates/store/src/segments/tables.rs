@@ -1,6 +1,6 @@
 //! The segments in the replicated state.
 
-use std::{io, ops::Range};
+use std::{io, ops::Range, sync::Mutex};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
@@ -194,13 +194,17 @@ pub(crate) fn scan_parts(
         .flatten_ok()
 }
 
-/// Adds the segments to the term index that it lacks.
-pub(crate) fn complete_term_index(backend: &dyn Backend, pruned_count: u64) -> io::Result<()> {
+/// Adds the segments to the term index that it lacks. Returns those that have no intact file, each with its error.
+pub(crate) fn complete_term_index(
+    backend: &dyn Backend,
+    pruned_count: u64,
+) -> io::Result<Vec<(u64, io::Error)>> {
     let Some(segments) = backend.get_segments() else {
-        return Ok(());
+        return Ok(Vec::new());
     };
     let state = Transaction::new(backend).read_segment_state()?;
     let recorded_count = state.map_or(0, |state| state.closed_numbers.start);
+    let failures = Mutex::new(Vec::new());
     for gap in segments.terms.list_gaps(recorded_count, pruned_count)? {
         let records: Vec<_> = scan_segment_records(backend, gap).try_collect()?;
         if !records.is_empty() {
@@ -209,12 +213,14 @@ pub(crate) fn complete_term_index(backend: &dyn Backend, pruned_count: u64) -> i
                 "rebuilding a part of the term index"
             );
         }
-        super::run_in_parallel(&records, |record| segments.reindex_segment(record)).map_err(
-            |error| match error.kind() {
-                io::ErrorKind::InvalidData => create_corruption_error(error),
-                _ => error,
-            },
-        )?;
+        super::run_in_parallel(&records, |record| match segments.reindex_segment(record) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                let failure = (record.number, create_corruption_error(error));
+                failures.lock().expect("lock is not poisoned").push(failure);
+                Ok(())
+            }
+            result => result,
+        })?;
     }
-    Ok(())
+    Ok(failures.into_inner().expect("lock is not poisoned"))
 }

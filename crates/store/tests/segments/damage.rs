@@ -88,15 +88,35 @@ fn damage_to_any_file_is_an_error_or_harmless_and_is_repaired() {
 }
 
 #[test]
-fn store_that_cannot_know_its_ids_does_not_open() {
-    let (_, directory) = create_small_store();
+fn store_that_cannot_know_its_ids_answers_nothing_until_a_peer_supplies_the_index() {
+    let (mut workload, peer_directory) = create_small_store();
+    let directory = write_files(&read_files(peer_directory.path()));
     for name in ["segments", "terms"] {
         fs::remove_dir_all(directory.path().join(name)).unwrap();
     }
-    for _ in 0..2 {
-        let error = Store::open(directory.path()).err().unwrap();
-        assert!(error.to_string().contains("segment 0"), "{error}");
+    let mut store = reopen_store(Store::open(directory.path()).unwrap(), directory.path());
+    let (reader, scrubber) = (store.get_reader(), Scrubber::new(&store));
+    assert!(
+        reader
+            .describe_awaited_repair()
+            .unwrap()
+            .contains("segment 0")
+    );
+    for request in &workload.requests {
+        assert!(reader.get_request(&request.header.id).is_err());
     }
+    let peer = Scrubber::new(&Store::open(peer_directory.path()).unwrap());
+    let [key] = &scrubber.list_awaited_keys()[..] else {
+        panic!("expected one key");
+    };
+    (scrubber.repair_value(key, peer.read_value(key).unwrap().unwrap())).unwrap();
+    (0..40).for_each(|_| workload.repeat_request());
+    workload.catch_up(&mut store, 1, INCARNATION);
+    assert_eq!(reader.describe_awaited_repair(), None);
+    for key in scrub_store(&store) {
+        (scrubber.repair_value(&key, peer.read_value(&key).unwrap().unwrap())).unwrap();
+    }
+    workload.compare_with(&store).unwrap();
 }
 
 #[test]

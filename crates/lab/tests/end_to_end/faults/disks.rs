@@ -225,7 +225,7 @@ async fn node_with_a_full_disk_restarts_with_an_unrecorded_edition() {
 }
 
 /// Returns the value file of a gateway, and the offset of a `_` in its first payload.
-fn find_first_payload(data_dir: &Path) -> Result<Option<(PathBuf, u64)>> {
+pub(super) fn find_first_payload(data_dir: &Path) -> Result<Option<(PathBuf, u64)>> {
     const PAYLOAD_KEY: &str = "_type";
     for generation in fs::read_dir(data_dir.join("state"))? {
         let path = generation?.path().join("values/0000000000");

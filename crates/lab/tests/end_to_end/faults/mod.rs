@@ -4,6 +4,7 @@ mod checker;
 mod clocks;
 mod cluster;
 mod crashes;
+mod damaged_history;
 mod disks;
 mod memory_snapshots;
 mod network;
