@@ -65,3 +65,6 @@ On 32 virtual CPUs that compilers shared, with the `release` profile. The new pr
 
 The rate fell by 10 to 13% at equal CPU time: the nodes got fewer cores. Fewer threads of low priority get less of a contended machine, and an idle one was not measured. These runs fill a quarter of
 the header windows. Full ones add about 0.6 MB for each coordinator, by calculation. The `dist-signer` build has 3 MB less code resident.
+
+Two short runs on 12 CPUs checked the guards under the new limits. With 4.5% of 150 signers cheating inside a backfill, 35 exclusions took at most 628 ms, and at most 1,270 shares were verified in a second.
+`overload` with 300 signers met its four targets, but its search found a capacity of only 1,119/s on the busy host, and the cluster then signed 2,843/s. So it offered far less than three times the real capacity.

@@ -16,6 +16,8 @@ signers' data on a RAM disk. *Zipf* is `steady-local` with 600 signers and 960 g
 | Zipf, no IFMA, 1,500/s offered | 0.3.0 | 1,390 | 6.75 + 0.73 + 0.56 | | 12 |
 | | 43ac3f0 | 1,429 | 4.85 + 0.71 + 0.86 | **1.25** | 13 |
 
+After the changes below, one run of each on all 32 CPUs with 5,000/s offered, far beyond capacity, signed 3,762/s with 0.3.0 and 4,218/s now, at 5.16 and 4.72 ms of CPU per signature.
+
 So batches had gained nothing under Zipf traffic: most signers get one round per wake-up even at saturation.
 
 | a signer at 43ac3f0, % of its samples | sparse | Zipf | bulk |
