@@ -40,3 +40,7 @@ The key needs a self-certification, and a retired group signs nothing.
 
 One merged manifest for all bundles would let the checker run once. But a signer's entry holds one enrollment, different bundles can need different ones, and the result would not be the edition that the registry signed.
 So each bundle keeps its extract, and the command checks the extract against the unchanged manifest.
+
+## Independent check
+
+git tags and RPMs were signed from the docs alone, with a CI job's identity in both modes. `evidence publish` read its manifest twice, so it published an empty file for a pipe. It now publishes the bytes that it has checked.

@@ -9,8 +9,8 @@ use frostproof_client::Client;
 use frostproof_evidence::parse_bundle_json;
 use frostproof_protocol::{Canonical, Evidence, Hash, Manifest, Name};
 use frostproof_provision::{
-    files::{Access, replace_file},
-    read_manifest,
+    MAX_MANIFEST_BYTES,
+    files::{Access, read_file, replace_file},
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -96,7 +96,10 @@ struct IndexItem {
 
 impl PublishArguments {
     async fn run(self) -> Result<()> {
-        let manifest = read_manifest(&self.manifest)?;
+        // One read, so that the published bytes are the checked ones.
+        let manifest_bytes = read_file(&self.manifest, Access::Public, MAX_MANIFEST_BYTES)?;
+        let manifest = Manifest::from_json(&manifest_bytes)
+            .with_context(|| self.manifest.display().to_string())?;
         let client = self.connection.create_client()?;
         let (exclusions, bans) = list_misconduct(&client, self.group.as_ref()).await?;
         let ids = (exclusions.iter().map(|exclusion| exclusion.evidence_id))
@@ -113,7 +116,7 @@ impl PublishArguments {
         let directory = &self.output_directory;
         let index = serde_json::json!({"manifest": "manifest.json", "items": items});
         for (name, bytes) in [
-            ("manifest.json", std::fs::read(&self.manifest)?),
+            ("manifest.json", manifest_bytes),
             ("index.json", format!("{index:#}\n").into()),
         ] {
             replace_file(&directory.join(name), Access::Public, &bytes)?;

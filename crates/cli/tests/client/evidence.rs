@@ -114,14 +114,32 @@ fn check_publication(harness: &Harness) {
     let manifest_text = fs::read_to_string(&harness.cluster.manifest).unwrap();
     let publish = "evidence publish --manifest public.json --output-directory site";
     let site = harness.get_path("site");
-    let renamed_text = manifest_text.replace("coordinator-1", "coordinator-9");
-    fs::write(harness.get_path("public.json"), renamed_text).unwrap();
-    let output = harness.run_command(publish, 1);
-    assert_contains(
-        &output.stderr,
-        "the coordinator coordinator-1 is missing or differs",
-    );
-    assert!(!site.exists());
+    let manifest = read_manifest(&harness.cluster.manifest).unwrap();
+    let document = manifest.get_document();
+    let organization = format!(r#""{}""#, document.signers[0].organization);
+    let deployment_id = format!(r#""{}""#, document.deployment_id);
+    for (old_text, new_text, subject) in [
+        (
+            "coordinator-1",
+            "coordinator-9",
+            "coordinator coordinator-1",
+        ),
+        (r#""signer-0""#, r#""signer-9""#, "signer signer-0"),
+        (&organization, r#""other.example""#, "signer signer-0"),
+        (&deployment_id, r#""other""#, "group group-0"),
+    ] {
+        fs::write(
+            harness.get_path("public.json"),
+            manifest_text.replace(old_text, new_text),
+        )
+        .unwrap();
+        let output = harness.run_command(publish, 1);
+        assert_contains(
+            &output.stderr,
+            &format!("the {subject} is missing or differs"),
+        );
+        assert!(!site.join("index.json").exists());
+    }
 
     fs::write(harness.get_path("public.json"), &manifest_text).unwrap();
     for (option, nodes) in [
