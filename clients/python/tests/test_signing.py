@@ -142,6 +142,7 @@ def test_search_finds_a_request_by_its_digest_and_time(cluster):
     [found] = client.list_requests(digest=digest, requester="admin")
     assert (found.id, found.token_name, found.source_address) == (signed.id, "admin", "127.0.0.1")
     assert [subject.digests for subject in found.subjects] == [[digest]]
+    assert len(found.statement_hash) == 64
     zone = timezone(timedelta(hours=2))
     earlier = datetime.fromtimestamp(found.accepted_at_unix_ms // 1000, zone)
     assert list(client.list_requests(digest=digest, since=earlier)) == [found]

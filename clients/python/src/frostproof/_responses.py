@@ -64,6 +64,7 @@ class RequestStatus(ResponseBody):
     claims: dict[str, str] | None = None
     source_address: str | None = None
     forwarded_for: list[str] | None = None
+    statement_hash: str | None = None
     subjects: list[Subject] | None = None
 
 

@@ -112,7 +112,7 @@ impl Arguments {
             })?;
             file.save(&self.get_uploaded_path())?;
             println!(
-                "Enrolled in {group_count} group(s). Each starts once all its members have enrolled."
+                "Enrolled in {group_count} group(s). Each starts once enough of its members have enrolled."
             );
         } else {
             write_public_output(&self.output, &file)?;
