@@ -8,8 +8,8 @@
 | --- | --- | --- |
 | What a member signs | One digest of the whole list | Not built. The signer would keep state between pages, and a gateway's failure would restart the list. |
 | | Each page, with both of its cursors | Chosen. Any gateway relays any page, and the signer keeps nothing. |
-| What names the group | The descriptor's hash | Not built. An audit record has only the group's id, so the signer would have to map one to the other, or sign an empty list for a hash that a gateway pairs with another id. |
-| | The id | Chosen. It needs no manifest, so `audit history` works on a stopped signer too. |
+| What names the group | The id | Built first, since an audit record has only the id. Wrong: see the independent check. |
+| | The id and the descriptor's hash | Chosen. The signer answers only if its manifest pairs them, and its approvals have the hash. |
 | Where a page ends | Between two segments | Not built. No page would compare the hashes across that boundary, and one segment can exceed a frame. |
 | | Inside a segment, which the next page reads again | Chosen, at one more read for each page. |
 | An authorization whose key the manifest lacks | Ignore the entry | Wrong: a removed requester's statement, or a CI job's, would vanish from the proof. |
@@ -28,3 +28,12 @@ One run on 12 CPUs of a Zen 5 that compilers shared, with 15 signers whose logs 
 | 200,000, in 2 million entries | 15.5 s | 958 MB | 13.9 s | 312 MB |
 
 **Not done.** A CI job's entry does not carry its ID token, so the report cannot tell it from an invention. The issuer's key in such a proof would be the member's word too, unless f + 1 lists agree on it.
+
+## Independent check
+
+**A page was valid in any deployment.** Three members served two deployments with the same operator keys. The export of the second one, for a fresh nonce, was checked under the first one's trusted manifest: PROVEN, with none of its 18 statements and no lying member.
+A page now signs the descriptor hash. The signer's manifest alone could not vouch for that hash, since the registry chooses both deployment ids and can copy the group into the second manifest. The approvals are the operator's own file, and keep a retired group.
+
+**A slow member gave no list.** The client repeated a query after its response timeout of 3 s, although the gateway waits 20 s, and each repetition queued behind the first at the member. With unoptimized programs and 90,000 statements, two of three lists timed out. The client now waits as long as the gateway.
+
+These held, with a group of 2-of-3 as separate processes: signers of 0.3.0 are named and give no list; their logs give lists after the upgrade; a retired group is proven; a request that a restore has lost is reported; and five exports during a backfill of 90,000 statements were all proven.

@@ -3,13 +3,12 @@
 use std::{
     collections::HashMap,
     sync::{Mutex, MutexGuard},
-    time::Duration,
 };
 
 use bytes::Bytes;
 use frostproof_protocol::{
     Hash, PublicKey,
-    wire::{HistoryMessage, HistoryQuery},
+    wire::{HISTORY_ANSWER_TIMEOUT, HistoryMessage, HistoryQuery},
 };
 use frostproof_transport::{Link, LinkEvent, LinkId, LinkVersion};
 use tokio::{sync::oneshot, time::timeout};
@@ -19,7 +18,6 @@ use crate::problem::{ErrorCode, Problem};
 /// Each answer can be as large as a frame.
 const MAX_PENDING_COUNT: usize = 64;
 const MAX_PENDING_COUNT_PER_TOKEN: usize = 16;
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub struct HistoryRelay(Mutex<State>);
@@ -114,7 +112,7 @@ impl HistoryRelay {
                 drop(sender);
             }
         }
-        Ok(match timeout(ANSWER_TIMEOUT, receiver).await {
+        Ok(match timeout(HISTORY_ANSWER_TIMEOUT, receiver).await {
             Ok(answer) => answer.map_err(|_| "its link to this gateway has closed"),
             Err(_) => Err("it has not answered in time"),
         })

@@ -3,12 +3,15 @@
 use bytes::Bytes;
 use frostproof_protocol::{
     Name,
-    wire::{HistoryAnswer, HistoryQuery},
+    wire::{HISTORY_ANSWER_TIMEOUT, HistoryAnswer, HistoryQuery},
 };
 use reqwest::Method;
 use serde::Deserialize;
 
-use crate::{Client, Error, http::Call};
+use crate::{
+    Client, Error,
+    http::{Call, compute_deadline},
+};
 
 impl Client {
     /// Returns an unverified page of the statements that `member` has signed, or why it gave none.
@@ -25,8 +28,11 @@ impl Client {
         let call = Call::new(Method::GET, &["groups", &query.group, "history"])
             .add_query("member", Some(member))
             .add_query("nonce", Some(query.nonce))
-            .add_query("cursor", Some(query.cursor));
-        let Body { page, detail } = self.execute_lookup(call).await?.parse_body()?;
+            .add_query("cursor", Some(query.cursor))
+            // A member answers one query at a time, so a repetition would only wait behind this one.
+            .set_implicit_wait(HISTORY_ANSWER_TIMEOUT);
+        let deadline = compute_deadline(HISTORY_ANSWER_TIMEOUT.saturating_add(self.lookup_timeout));
+        let Body { page, detail } = self.gateways.execute(&call, deadline).await?.parse_body()?;
         Ok(page.ok_or(detail.unwrap_or_default()))
     }
 

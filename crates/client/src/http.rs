@@ -196,6 +196,12 @@ impl Call {
         self
     }
 
+    /// Sets how long the gateway may hold a call that has no parameter `wait`.
+    pub fn set_implicit_wait(mut self, wait: Duration) -> Self {
+        self.wait = wait;
+        self
+    }
+
     pub fn set_wait(mut self, wait_seconds: u64) -> Self {
         self.wait = Duration::from_secs(wait_seconds).min(MAX_TIMEOUT);
         self.add_query("wait", Some(wait_seconds))

@@ -16,7 +16,7 @@ use axum::{
 };
 use base64::{Engine, engine::general_purpose::STANDARD};
 use frostproof_client::*;
-use frostproof_protocol::{get_public_key, sign_message};
+use frostproof_protocol::{get_public_key, sign_message, wire::HistoryQuery};
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
 use tokio::{net::TcpListener, time::sleep};
@@ -436,6 +436,32 @@ async fn download_may_outlast_the_response_timeout() {
     let client = Client::new(options).unwrap();
     client.get_evidence(&Hash([0; 32])).await.unwrap();
     assert_eq!(log.lock().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn query_for_a_history_page_is_not_repeated_while_the_member_reads() {
+    let call_count = Arc::new(AtomicUsize::new(0));
+    let handler_count = call_count.clone();
+    let url = serve_router(Router::new().fallback(async move || {
+        handler_count.fetch_add(1, SeqCst);
+        sleep(Duration::from_secs(6)).await;
+        Json(json!({"page": null, "detail": "scripted"}))
+    }))
+    .await;
+    let mut options = create_options(&[&url]);
+    (options.response_timeout, options.lookup_timeout) = (Duration::from_secs(5), TIMEOUT);
+    let query = HistoryQuery {
+        group: "group-0".parse().unwrap(),
+        descriptor_hash: Hash([0; 32]),
+        nonce: Hash([0; 32]),
+        cursor: 0,
+    };
+    let (client, member) = (Client::new(options).unwrap(), "signer-0".parse().unwrap());
+    let answer = client.get_history_page(&member, &query).await.unwrap();
+    assert_eq!(
+        (answer, call_count.load(SeqCst)),
+        (Err("scripted".to_owned()), 1)
+    );
 }
 
 #[tokio::test]

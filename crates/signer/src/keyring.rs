@@ -49,6 +49,7 @@ pub(crate) struct Membership {
     pub verified_share: Option<SecretShare>,
     /// What both the manifest and the approvals list (P8).
     pub terms: Terms,
+    pub is_accepted: bool,
 }
 
 /// A requester or a coordinator, with its decompressed key.
@@ -117,6 +118,7 @@ impl Keyring {
                 Arc::ptr_eq(&membership.group, group)
                     && membership.verified_share.as_ref() == share
                     && membership.terms == review.honoured
+                    && membership.is_accepted == review.is_accepted()
             });
             let membership = match kept {
                 Some(membership) => membership.clone(),
@@ -193,6 +195,13 @@ impl Keyring {
         self.memberships.keys().filter(is_added).copied().collect()
     }
 
+    /// Returns whether the audit log's records of the group `id` are those of `descriptor_hash`. The
+    /// manifest alone does not show that: a registry can copy a group into another deployment's.
+    pub(crate) fn has_accepted_group(&self, id: &Name, descriptor_hash: &Hash) -> bool {
+        (self.memberships.get(descriptor_hash))
+            .is_some_and(|membership| membership.is_accepted && membership.group.get_id() == id)
+    }
+
     /// Signs `body` with the operator key.
     pub(crate) fn sign_object<T: Canonical>(&self, body: T) -> Signed<T> {
         let signature = Signature(self.message_signer.sign(&body.to_canonical_bytes()));
@@ -228,6 +237,7 @@ impl Membership {
             key_share: share.map(create_key_share).transpose()?,
             verified_share: share.cloned(),
             terms: review.honoured.clone(),
+            is_accepted: review.is_accepted(),
         })
     }
 }

@@ -73,6 +73,7 @@ pub(super) async fn get_history_page(
     })?;
     let query = HistoryQuery {
         group: group.get_id().clone(),
+        descriptor_hash: group.descriptor_hash,
         nonce,
         cursor: cursor.unwrap_or(0),
     };

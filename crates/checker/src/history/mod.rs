@@ -59,6 +59,7 @@ impl<'a> ListVerifier<'a> {
     pub fn get_next_query(&self) -> Option<HistoryQuery> {
         Some(HistoryQuery {
             group: self.group.get_id().clone(),
+            descriptor_hash: self.group.descriptor_hash,
             nonce: self.nonce,
             cursor: self.next_cursor?,
         })
@@ -70,8 +71,8 @@ impl<'a> ListVerifier<'a> {
         (page.verify(&member.operator_key)).map_err(|error| error.to_string())?;
         let describe = |query: &HistoryQuery| {
             format!(
-                "group {}, nonce {} and cursor {}",
-                query.group, query.nonce, query.cursor
+                "group {}, descriptor_hash {}, nonce {} and cursor {}",
+                query.group, query.descriptor_hash, query.nonce, query.cursor
             )
         };
         if page.body.query != expected {

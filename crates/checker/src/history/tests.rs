@@ -83,6 +83,7 @@ impl Export {
             let page = HistoryPage {
                 query: HistoryQuery {
                     group: self.get_group().get_id().clone(),
+                    descriptor_hash: self.get_group().descriptor_hash,
                     nonce: NONCE,
                     cursor: cursor as u64,
                 },
@@ -161,7 +162,7 @@ fn one_honest_list_reveals_a_hidden_statement() {
 #[test]
 fn list_that_the_registry_has_changed_does_not_count() {
     type Change = fn(&mut Vec<Signed<HistoryPage>>, &SigningKey);
-    let changes: [(Change, &str); 9] = [
+    let changes: [(Change, &str); 10] = [
         (|pages, _| pages[1].body.entries.clear(), "does not verify"),
         (|pages, _| drop(pages.remove(1)), "cursor 2, expected"),
         (|pages, _| drop(pages.remove(0)), "cursor 1, expected"),
@@ -181,6 +182,13 @@ fn list_that_the_registry_has_changed_does_not_count() {
                 pages[0] = Signed::sign(pages[0].body.clone(), key);
             },
             "has group group-1",
+        ),
+        (
+            |pages, key| {
+                pages[0].body.query.descriptor_hash = Hash([9; 32]);
+                pages[0] = Signed::sign(pages[0].body.clone(), key);
+            },
+            "descriptor_hash 0909",
         ),
         (
             |pages, _| pages[0] = Signed::sign(pages[0].body.clone(), &derive_node_key("signer-1")),

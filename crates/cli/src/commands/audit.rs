@@ -2,10 +2,10 @@
 
 use std::{path::PathBuf, process::ExitCode};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use frostproof_protocol::{Hash, Name, RequestId, Signed, wire::HistoryQuery};
-use frostproof_provision::load_signing_key;
+use frostproof_provision::{approvals::Approvals, load_signing_key, read_node_manifest};
 use frostproof_signer::Config;
 use frostproof_signer::audit::{
     self, AUDIT_DIRECTORY, Entry, Event, LogSummary, StatementSummary, TornTail, read_log,
@@ -115,6 +115,20 @@ fn print_history(config: &Config, group: Name, nonce: Hash) -> Result<()> {
         load_signing_key(&config.key_file)?,
         config.data_dir.join(AUDIT_DIRECTORY),
     );
+    let manifest = read_node_manifest(&config.manifest, &config.data_dir)?;
+    let approvals = Approvals::load(&config.get_approvals_path())?;
+    let descriptor_hash = (manifest.get_group(&group))
+        .map(|group| group.descriptor_hash)
+        .filter(|hash| {
+            approvals
+                .list_descriptor_hashes()
+                .any(|other| other == *hash)
+        })
+        .with_context(|| {
+            format!(
+                "--group is {group}, but this signer's manifest or its approvals lack that group"
+            )
+        })?;
     let mut next_cursor = Some(0);
     while let Some(cursor) = next_cursor {
         let group = group.clone();
@@ -122,6 +136,7 @@ fn print_history(config: &Config, group: Name, nonce: Hash) -> Result<()> {
             &directory,
             HistoryQuery {
                 group,
+                descriptor_hash,
                 nonce,
                 cursor,
             },

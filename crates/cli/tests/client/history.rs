@@ -3,8 +3,9 @@
 use std::{fs, process::ExitCode};
 
 use frostproof::cluster::NodeRole;
+use frostproof_provision::approvals::Approvals;
 
-use crate::harness::{Harness, assert_contains};
+use crate::harness::{Harness, assert_contains, wait_until};
 
 #[test]
 fn operators_supply_the_lists_that_the_registry_cannot_collect() {
@@ -54,4 +55,31 @@ fn operators_supply_the_lists_that_the_registry_cannot_collect() {
     }
     assert_eq!(check_history(&nonce), ExitCode::SUCCESS);
     assert_eq!(check_history(&"cd".repeat(32)), ExitCode::from(1));
+}
+
+/// A signer of another deployment can have the same operator key, and a manifest with a copy of the group.
+#[test]
+fn member_gives_no_list_for_a_group_that_its_operator_has_not_accepted() {
+    let mut harness = Harness::start_default();
+    harness.kill_signers();
+    let node = harness.cluster.get_node("signer-0").unwrap().clone();
+    fs::remove_file(Approvals::get_default_path(&node.key_file)).unwrap();
+    harness.restart_signers();
+    wait_until(|| {
+        let _ = fs::remove_dir_all(harness.get_path("history"));
+        let output = harness.run_command(
+            "history export --group group-0 --output-directory history",
+            1,
+        );
+        output
+            .stderr
+            .contains("no list of signer-0: its manifest or its approvals lack this group")
+    });
+    let arguments = format!(
+        "audit history --config {} --group group-0 --nonce {}",
+        node.config.display(),
+        "ab".repeat(32)
+    );
+    let output = (harness.create_command_without_timeout(&arguments).output()).unwrap();
+    assert!(!output.status.success() && output.stdout.is_empty());
 }

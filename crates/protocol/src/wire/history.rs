@@ -1,6 +1,8 @@
 //! A member's signed list of the statements that it has signed for a group, in pages.
 //! Any gateway may ask for one. Since link version 4.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,11 +15,15 @@ const FRAME_TAG: u8 = u8::MAX - 2;
 
 /// A page ends with the entry that reaches this size in the canonical encoding.
 pub const HISTORY_PAGE_BYTES: usize = 2 << 20;
+/// How long a gateway waits for a member's page.
+pub const HISTORY_ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HistoryQuery {
     pub group: Name,
+    /// An operator key can serve several deployments, whose groups can have equal ids.
+    pub descriptor_hash: Hash,
     /// The checker's choice, so that nobody can collect a list ahead.
     pub nonce: Hash,
     /// 0, or the `next_cursor` of the previous page.

@@ -111,6 +111,11 @@ impl Review {
         self.accepts_rules = false;
     }
 
+    /// Returns whether the approvals have this descriptor, even with no term left.
+    pub fn is_accepted(&self) -> bool {
+        !self.is_new_group && !self.is_redefined
+    }
+
     pub fn has_changes(&self) -> bool {
         !self.added.is_empty() || !self.withdrawn.is_empty() || !self.added_rules.is_empty()
     }

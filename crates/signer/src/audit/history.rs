@@ -22,6 +22,7 @@ const MAX_READ_SEGMENT_COUNT: usize = 4;
 const RECORD_COUNT_BITS: u32 = 24;
 
 /// Fails if a record may be missing, since the list would then claim more than the signer knows.
+/// Records have only the group's id, so the caller checks `query.descriptor_hash`.
 pub fn read_history_page(directory: &Path, query: HistoryQuery) -> Result<HistoryPage, AuditError> {
     let segments = list_live_segments(directory)?;
     let start_index = query.cursor >> RECORD_COUNT_BITS;
@@ -137,6 +138,7 @@ mod tests {
         while let Some(cursor) = next_cursor {
             let query = HistoryQuery {
                 group: "group-0".parse().unwrap(),
+                descriptor_hash: Hash([0; 32]),
                 nonce: Hash([0; 32]),
                 cursor,
             };

@@ -255,7 +255,13 @@ impl State {
                 self.links.get_link(&peer),
             ) {
                 (Some(HistoryMessage::Query { id, query }), Some(link)) => {
-                    return (self.environment.history).handle_query(link.clone(), id, query);
+                    let keyring = self.signer.get_keyring();
+                    return (self.environment.history).handle_query(
+                        keyring,
+                        link.clone(),
+                        id,
+                        query,
+                    );
                 }
                 _ => decode_message(frame).map(Incoming::Gateway),
             },

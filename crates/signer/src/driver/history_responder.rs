@@ -11,7 +11,10 @@ use frostproof_transport::Link;
 use tokio::sync::{Mutex, Semaphore, oneshot};
 
 use super::priority::yield_to_other_threads;
-use crate::audit::{AuditError, read_history_page};
+use crate::{
+    Keyring,
+    audit::{AuditError, read_history_page},
+};
 
 const MAX_QUEUED_QUERY_COUNT: usize = 16;
 const NICE_INCREMENT: i32 = 10;
@@ -33,7 +36,17 @@ impl HistoryResponder {
         })
     }
 
-    pub fn handle_query(self: &Arc<Self>, link: Link, id: u64, query: HistoryQuery) {
+    pub fn handle_query(
+        self: &Arc<Self>,
+        keyring: &Keyring,
+        link: Link,
+        id: u64,
+        query: HistoryQuery,
+    ) {
+        if !keyring.has_accepted_group(&query.group, &query.descriptor_hash) {
+            let cause = "its manifest or its approvals lack this group".to_owned();
+            return send_answer(&link, id, &Err(cause));
+        }
         let Ok(permit) = self.queue_permits.clone().try_acquire_owned() else {
             let cause = format!("{MAX_QUEUED_QUERY_COUNT} other queries are waiting");
             return send_answer(&link, id, &Err(cause));

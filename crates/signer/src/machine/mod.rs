@@ -332,6 +332,10 @@ impl Signer {
         }
     }
 
+    pub(crate) fn get_keyring(&self) -> &Keyring {
+        &self.keyring
+    }
+
     /// Replaces the manifest, the shares and the policy. The caller checks the manifest update.
     pub fn handle_reload(&mut self, now: Time, keyring: Keyring, policy: Policy) {
         self.advance_time(now);
