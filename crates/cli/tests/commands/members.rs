@@ -125,7 +125,29 @@ frostproof public-key --group left-pad --format openpgp > left-pad.asc
 cmp left-pad.asc registry/edition-3/openpgp-keys/left-pad.asc
 frostproof verify --public-key left-pad.asc --format openpgp left-pad-1.3.0.tgz
 publish 4
-test ! -e registry/edition-4/openpgp-keys"#,
+test ! -e registry/edition-4/openpgp-keys
+until rm -rf history; frostproof history export --group left-pad --output-directory history; do sleep 0.1; done"#,
+    );
+}
+
+#[test]
+fn group_that_cannot_certify_its_openpgp_key_is_retired_with_a_warning() {
+    let (mut shell, guide) = (Shell::start(), SetupGuide::reserve_ports());
+    shell.run(&(guide.read_section("First edition")).replace(r#""sshsig"]"#, r#""openpgp"]"#));
+    shell.run(&guide.read_section("Adding a group"));
+    shell.run(FUNCTIONS_SCRIPT);
+    shell.run(
+        r#"printf '%s\n' 'requesters = ["client"]' '[[requesters]]' 'name = "client"' \
+  "key = '$(generate client)'" >> registry/registry.toml
+publish 3
+wait_for_serial 3
+sed -i '/^id = "left-pad"$/a retired = true' registry/registry.toml
+publish 4 2> warnings
+grep 'OpenPGP key of the retired group left-pad was not exported' warnings
+test ! -e registry/edition-4/openpgp-keys
+wait_for_serial 4
+frostproof public-key --group left-pad --format openpgp 2> errors || true
+grep 'no self-certification is stored' errors"#,
     );
 }
 
