@@ -64,3 +64,20 @@ A coordinator is now demoted when it has answered nothing during a backfill requ
 | after | 11.1, 11.2, 11.5, 11.5, 14.5, 21.6, 34.7 | 4, 3, 4, 4, 5, 4, 20 |
 
 The last run was not traced. A demoted coordinator still gets requests while the others count as silent or failing, which the machine's load may have caused. One that drops only some requests is not demoted.
+
+A later rule demotes both kinds: a coordinator leaves a request unanswered for a whole lease, and another then signs it. Shadow requests would pass at one that drops few, so each repetition suspends them for longer. That was tested only in the model.
+
+## A second loop for the tail
+
+Once the classes had [their own coordinators](what-backfill-delays.md), one pause replaced the three rules for the baseline.
+
+| signal | result |
+| --- | --- |
+| The ninth decile of an interval, with a target of a sixth | An interval is a dozen requests of one instant. After a region's loss the baseline was 32 ms and the noise about 100, so the window stayed near 300 for 30 s: 400 signatures a second. |
+| **The median, and a slower loop on the p99 of 500 requests that lowers its target** | Chosen. On 27 machines, 25,400 a second with a traced live p99 of 375 against 319, and 15,800 during the loss. |
+
+A new leader's minima are still falling, so its first baseline is too low, and the window then hovers far below the capacity: 70% in the model. A baseline therefore lasts only twice as long as it has been stable.
+Pacing by backfill's own latency hid the forming queue, and overshot by 60 ms in the model.
+
+**On one machine the target is still missed.** With 150 signers on 12 CPUs beside compilers, the p99 rose 1.71, 1.61 and 1.36 times, with 75, 61 and 74% of the spare rate. A fourth run had a stall of 4 s, which was not traced. The earlier code gave 1.18 times and 69% in one run, whose control was high.
+Half of the tail was in the commits, on a disk that all gateways shared with the builds. The slower loop needs 10 to 20 s at 300 requests a second, which is much of such a run, and a new leader has no history for it until several pauses have passed.

@@ -49,4 +49,4 @@ It has the [backfill window](backfill-window.md) with a mean baseline, but not i
 ## Answer
 
 **No.** The machines can sign 43,000 a second, but beside the wave the window allows 6,000 to 13,000, with every machine at least 58% idle. At that rate the live median is already an eighth higher, which is the window's target.
-So the next question is why a backfill at a quarter of the capacity delays live requests at all. Both classes share each link's one TCP stream and the log, and here the tunnels add their own queues. None of those was isolated.
+So the next question is why a backfill at a quarter of the capacity delays live requests at all. Both classes share each link's one TCP stream and the log, and here the tunnels add their own queues. [A later run](what-backfill-delays.md) isolated them.
