@@ -35,10 +35,13 @@ One entry for each key decision, with its options, figures and failures.
 | [covering-sets](covering-sets.md) | Covering sets in place of predicting stragglers |
 | [cpu-per-signature](cpu-per-signature.md) | CPU per signature |
 | [datagram-copies](datagram-copies.md) | Lossy links: copies as datagrams |
+| [degraded-regions](degraded-regions.md) | Where a lost or degraded region's time went |
 | [design-review](design-review.md) | Design review before release 0.1 |
 | [development-clusters](development-clusters.md) | Ports and process lifetime of development clusters |
 | [dialing](dialing.md) | Dialing without name servers |
 | [editions-in-the-log](editions-in-the-log.md) | Editions of the manifest are committed to the log |
+| [elections-at-saturation](elections-at-saturation.md) | Why saturated gateways hold elections |
+| [event-feed](event-feed.md) | The event feed |
 | [exclusion-delay](exclusion-delay.md) | The time from an invalid share to its exclusion |
 | [failed-fsync](failed-fsync.md) | Recovery after a failed fsync |
 | [failure-detection](failure-detection.md) | Noticing a failed or slow leader |
@@ -56,10 +59,12 @@ One entry for each key decision, with its options, figures and failures.
 | [gateway-memory](gateway-memory.md) | A gateway's memory under overload |
 | [gateway-threads](gateway-threads.md) | The gateway's threads |
 | [group-binding](group-binding.md) | Binding a group id to its descriptor |
+| [group-history](group-history.md) | Proving a group's history from its members' lists |
 | [header-resend](header-resend.md) | Headers that signers resend to a new leader |
 | [header-windows](header-windows.md) | The leader's header windows at 20,000 signatures a second |
 | [hints](hints.md) | Hints from the coordinator |
 | [http-api](http-api.md) | The HTTP API: where requests are admitted, and how tokens are revoked |
+| [incremental-editions](incremental-editions.md) | An edition costs its change |
 | [independent-check](independent-check.md) | The independent check on separate machines |
 | [interface-timings](interface-timings.md) | Timings of the commands and the single calls |
 | [lab-measurement](lab-measurement.md) | Measuring a cluster from the machine that runs it |
@@ -75,9 +80,12 @@ One entry for each key decision, with its options, figures and failures.
 | [manifest-delivery](manifest-delivery.md) | Delivering manifests |
 | [manifest-validation](manifest-validation.md) | Validating 60,000 verifying shares |
 | [many-machines](many-machines.md) | Tens of machines, and 1,000 |
+| [mass-restarts](mass-restarts.md) | Restarts of coordinators and signers |
 | [membership](membership.md) | Changing the gateways |
+| [move-and-repair-of-segments](move-and-repair-of-segments.md) | The speed of the move into segments, and commands that wait for a repair |
 | [nonce-commitments](nonce-commitments.md) | The library for nonce commitments |
 | [nonce-pools](nonce-pools.md) | Where a signer keeps its nonces |
+| [one-commit-at-a-time](one-commit-at-a-time.md) | One commit at a time |
 | [openpgp-and-minisign](openpgp-and-minisign.md) | OpenPGP and minisign |
 | [operations](operations.md) | The console, metrics and backups |
 | [outcomes-name-their-sequence](outcomes-name-their-sequence.md) | Outcomes name their request's sequence |
@@ -91,6 +99,7 @@ One entry for each key decision, with its options, figures and failures.
 | [refused-links](refused-links.md) | Links below version 3 are refused |
 | [region-and-bulk-scenarios](region-and-bulk-scenarios.md) | Scenarios for regions and for a catalogue |
 | [lossy-links](lossy-links.md) | Lossy links: jitter looked like queueing |
+| [release-timeline](release-timeline.md) | The timeline of a release, and the slowest single requests |
 | [restart-marker](restart-marker.md) | A process restart beside dead peers |
 | [retry-feedback](retry-feedback.md) | Timeouts that follow the queueing |
 | [restart-beside-a-dead-peer](restart-beside-a-dead-peer.md) | Restarting while a peer is dead |
@@ -99,6 +108,7 @@ One entry for each key decision, with its options, figures and failures.
 | [roles-and-trust](roles-and-trust.md) | Three roles, and what passes through whom |
 | [scale-failures](scale-failures.md) | Failures that appear only at scale |
 | [scripts-after-the-control-plane](scripts-after-the-control-plane.md) | The fault scripts after the move into the log |
+| [search](search.md) | Search by digest, name, requester and time |
 | [second-checker](second-checker.md) | A second checker from the specification alone |
 | [segments](segments.md) | Finished requests become segments |
 | [self-check](self-check.md) | What the self-check reads |
@@ -110,10 +120,14 @@ One entry for each key decision, with its options, figures and failures.
 | [signer-cpu](signer-cpu.md) | The signer's CPU time |
 | [isolation](isolation.md) | Withheld large packages, the stall after an outage, T17 and T10 |
 | [isolation-profiles](isolation-profiles.md) | Where one group's burst delays the others |
+| [signer-memory](signer-memory.md) | A signer's memory during a backfill |
+| [signers-in-three-regimes](signers-in-three-regimes.md) | What a share costs: sparse, under Zipf traffic, and in bulk |
+| [stock-tools](stock-tools.md) | How git, rpm, cosign and python-tuf call frostproof |
 | [streaming-a-catalogue](streaming-a-catalogue.md) | Streaming a catalogue |
 | [three-regions-on-separate-machines](three-regions-on-separate-machines.md) | Three regions on separate machines |
 | [token-lease](token-lease.md) | Confirming a token without a lease |
 | [tracing-a-token](tracing-a-token.md) | Tracing a leaked token |
+| [trusted-publishers](trusted-publishers.md) | A CI job's own identity |
 | [unapproved-requesters](unapproved-requesters.md) | An unapproved requester and its group's circuit |
 | [unknown-is-not-zero](unknown-is-not-zero.md) | The status says what it does not know |
 | [signer-fairness](signer-fairness.md) | Sharing a signer among coordinators and groups |
@@ -132,6 +146,7 @@ One entry for each key decision, with its options, figures and failures.
 | [transport](transport.md) | Links between nodes |
 | [upgrade](upgrade.md) | Upgrading a running 0.1.0 |
 | [value-log](value-log.md) | Requests leave the LSM tree |
+| [what-backfill-delays](what-backfill-delays.md) | What backfill delays |
 | [where-the-time-goes-with-batches](where-the-time-goes-with-batches.md) | Where the time goes with batches and classes |
 | [where-the-time-goes](where-the-time-goes.md) | Where the time goes at full size |
 | [witnesses](witnesses.md) | Signers and coordinators witness the log |
@@ -158,6 +173,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [apply-backlog-deadlock](apply-backlog-deadlock.md) | A restarted follower never applied its backlog |
 | [approve-beside-an-unsaved-edition](approve-beside-an-unsaved-edition.md) | `manifest approve` read an earlier edition than the signer ran |
 | [approve-restores-withdrawn-term](approve-restores-withdrawn-term.md) | `approve` restored a withdrawn term |
+| [archived-segment-returned-after-a-kill](archived-segment-returned-after-a-kill.md) | An archived segment returned after a kill |
 | [arguments-skipped-by-name](arguments-skipped-by-name.md) | `sign` and `verify` skipped files by name alone |
 | [attempts-across-coordinators](attempts-across-coordinators.md) | A cheater spoiled ten attempts of one request |
 | [audit-damage-as-torn-write](audit-damage-as-torn-write.md) | A zeroed sector in the audit log passed as a torn write |
