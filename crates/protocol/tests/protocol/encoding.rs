@@ -297,3 +297,15 @@ fn coordinator_messages_after_the_removed_heartbeat_keep_the_tags_of_release_0_3
         assert_eq!(decode_message(&[tag, 0, 0, 0, 0]).ok(), Some(message));
     }
 }
+
+/// The golden objects are shorter than the buffer of `compute_hash`.
+#[test]
+fn hash_covers_the_whole_encoding_at_any_length() {
+    let mut package = create_package();
+    package.commitments = package.commitments.repeat(16);
+    for message_length in 0..2100 {
+        package.message = Vec::from_iter((0..message_length).map(|index| index as u8)).into();
+        let expected = Hash::digest(&package.to_canonical_bytes());
+        assert_eq!(package.compute_hash(), expected, "{message_length}");
+    }
+}

@@ -160,6 +160,25 @@ fn search_by_each_key_reads_one_archive_and_the_open_segment() {
 }
 
 #[test]
+fn index_finds_an_event_that_follows_others() {
+    let directory = create_log(1);
+    let mut writer = open_log(directory.path());
+    let event = Event::Accused {
+        group: "group-11".parse().unwrap(),
+        case_id: Hash([3; 32]),
+    };
+    (writer.append_records(&[Record { unix_ms: 12, event }])).unwrap();
+    writer.start_next_segment(20).unwrap();
+    archive_segments(directory.path(), 2).unwrap();
+    let filter = Filter {
+        event: Some("accused".to_owned()),
+        ..Filter::default()
+    };
+    let result = search_log(directory.path(), &filter, 10, false).unwrap();
+    assert_eq!(list_times(&result), [12]);
+}
+
+#[test]
 fn search_ends_at_its_limit_and_a_full_scan_does_not() {
     let directory = create_archived_log(5);
     for (is_full_scan, expected_counts) in [(false, (2, 1)), (true, (5, 7))] {

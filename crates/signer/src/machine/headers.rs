@@ -420,6 +420,31 @@ mod tests {
     }
 
     #[test]
+    fn conflict_is_found_whatever_the_order_of_the_counters() {
+        let counters = (0..4096).map(|index| index * 1237 % 4096);
+        let headers = Vec::from_iter(counters.clone().map(|counter| create_header(counter, 0)));
+        let mut history = HeaderHistory::restore(&headers);
+        for counter in counters.take(2 * BLOCK_HEADER_COUNT) {
+            let insertion = history.insert(Duration::ZERO, &create_header(counter, 1));
+            assert!(matches!(insertion, Insertion::ConflictInBlock(_)));
+        }
+    }
+
+    #[test]
+    fn block_expires_only_with_its_newest_header() {
+        let mut history = create_history(BLOCK_HEADER_COUNT as u64 - 1);
+        let received_at = HEADER_RETENTION / 2;
+        for counter in 0..=MIN_RESIDENT_HEADER_COUNT as u64 {
+            history.insert(received_at, &create_header(10_000 + counter, 0));
+            history.take_report(received_at);
+        }
+        let now = received_at + HEADER_RETENTION;
+        history.expire_idle_headers(now);
+        let insertion = history.insert(now, &create_header(10_000, 1));
+        assert!(matches!(insertion, Insertion::ConflictInBlock(_)));
+    }
+
+    #[test]
     fn reported_window_of_a_burst_expires_without_a_further_header() {
         for mut history in [create_history(10_000), create_reported_history(10_000)] {
             assert_eq!(history.get_expiry_deadline(), None);
