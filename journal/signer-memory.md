@@ -68,3 +68,22 @@ the header windows. Full ones add about 0.6 MB for each coordinator, by calculat
 
 Two short runs on 12 CPUs checked the guards under the new limits. With 4.5% of 150 signers cheating inside a backfill, 35 exclusions took at most 628 ms, and at most 1,270 shares were verified in a second.
 `overload` with 300 signers met its four targets, but its search found a capacity of only 1,119/s on the busy host, and the cluster then signed 2,843/s. So it offered far less than three times the real capacity.
+
+## Independent check
+
+A model that had not written the code read the changes to the headers, nonces, shares, audit log and backfill window, and found no break of P3 to P6 or P10. An optimized signer process signed 4,300 rounds
+for a scripted coordinator. A scripted leader then sent a case about the first round, whose header was in a block.
+
+| the case's header | the signer's response |
+| --- | --- |
+| is the same | an accusation after 42 ms |
+| conflicts | a valid proof after 32 ms |
+| conflicts, after SIGKILL and a restart | a valid proof after 32 ms, and all 4,300 headers are resent |
+| conflicts, and the file cannot be created | a valid proof after 54 ms |
+| conflicts, and the coordinator is banned already | nothing until the case is sent again. After a ban the leader's code has no timeout, so this only delays the dismissal. |
+| conflicts, and the file is truncated | no answer. The signer is then P6's silent holder, which matters only if the leader lacks the first header too. |
+
+One group's backfill with a hanging policy hook, which holds its rounds in the links' windows, delayed another group's backfill by at most 5.0 s, and by 5.8 s before the change.
+
+Of 22 mutations, the tests of the changed modules caught 17. Four more now have a test: a field that overflows the hash buffer is dropped, a block expires with its oldest header, a block assumes
+increasing counters, and the audit index keeps only a segment's first event. The last accepts a bound mask with bits beyond the members, which can only make the leader wait for more of them.
