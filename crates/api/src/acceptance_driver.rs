@@ -117,7 +117,7 @@ impl AcceptanceDriver {
             }));
         let request_count = requests.len();
         let job = (call.caller.job.as_ref())
-            .and_then(|job| job.create_record(&call.caller.token, get_unix_ms()));
+            .and_then(|job| job.create_record(&manifest, reader, get_unix_ms()));
         let mut submission = Submission::new(
             requests,
             (&call.caller.token, job),

@@ -4,6 +4,7 @@
 //! and revocation apply (`journal/trusted-publishers.md`).
 
 use std::{
+    cmp::Reverse,
     collections::HashMap,
     sync::{Arc, Mutex, MutexGuard, Weak},
     time::Duration,
@@ -12,7 +13,8 @@ use std::{
 use frostproof_node::get_unix_ms;
 use frostproof_oidc::{IdToken, KeyCache, TokenError, VerifiedToken, split_bearer, start_fetch};
 use frostproof_protocol::{
-    Claims, Hash, Name, PublicKey, format_audience, iter_immutable_claims, wire::JobToken,
+    Claims, Hash, Manifest, Name, PublicKey, PublisherRule, format_audience, iter_immutable_claims,
+    wire::JobToken,
 };
 use frostproof_store::{JobRecord, StoreReader, TokenRecord};
 use tokio::{
@@ -61,8 +63,30 @@ pub(crate) struct Job {
 
 impl Job {
     /// Returns `None` if the token is not bound, and so is a secret.
-    pub fn create_record(&self, publisher: &TokenRecord, unix_ms: u64) -> Option<Arc<JobRecord>> {
-        let (job_key, rule) = (self.key?, publisher.scope.get_rule()?);
+    ///
+    /// Members get the first matching publisher that `manifest` lists. That need not be the caller's:
+    /// a changed rule is added before its edition, and the earlier one serves until then.
+    pub fn create_record(
+        &self,
+        manifest: &Manifest,
+        reader: &StoreReader,
+        unix_ms: u64,
+    ) -> Option<Arc<JobRecord>> {
+        let (job_key, claims) = (self.key?, &self.verified.claims);
+        let publishers = list_ranked_publishers(reader, claims);
+        let rules = Vec::from_iter(
+            (publishers.iter())
+                .filter_map(|record| record.scope.get_rule())
+                .filter(|rule| rule.find_mismatch(claims).is_none()),
+        );
+        let is_listed = |rule: &PublisherRule| {
+            let key = rule.compute_requester_key();
+            (manifest.get_document().requesters.iter())
+                .any(|entry| entry.key == key && !entry.retired)
+        };
+        // `select_job` checks the result against each group, so the last rule needs no scan.
+        let (last_rule, other_rules) = rules.split_last()?;
+        let rule = (other_rules.iter().find(|rule| is_listed(rule))).unwrap_or(last_rule);
         let end_unix_ms = self
             .verified
             .compute_end_unix_ms(rule.authorization_seconds);
@@ -226,19 +250,11 @@ impl IdTokenVerifier {
             .ok_or_else(|| TokenError::UntrustedIssuer(issuer.to_owned()))
     }
 
-    /// Of several matching publishers, returns the one with the most claims, and of those the newest.
     fn find_publisher(&self, claims: &Claims) -> Result<Arc<TokenRecord>, Problem> {
         self.check_issuer(&claims["iss"])?;
-        let mut candidates = self.reader.list_candidate_publishers(claims);
-        candidates.sort_by_key(|record| {
-            (
-                record.scope.get_rule().map(|rule| rule.claims.len()),
-                record.created_at_unix_ms,
-                record.token_hash,
-            )
-        });
+        let candidates = list_ranked_publishers(&self.reader, claims);
         let mut mismatches = Vec::new();
-        for record in candidates.iter().rev() {
+        for record in &candidates {
             let rule = record.scope.get_rule().expect("it is a publisher");
             match rule.find_mismatch(claims) {
                 None => return Ok(record.clone()),
@@ -293,6 +309,19 @@ impl IdTokenVerifier {
     fn lock_jobs(&self) -> MutexGuard<'_, HashMap<Hash, Arc<Job>>> {
         self.jobs.lock().expect("job lock is poisoned")
     }
+}
+
+/// Returns the publishers that `claims` may match: those with the most claims first, and of those the newest.
+fn list_ranked_publishers(reader: &StoreReader, claims: &Claims) -> Vec<Arc<TokenRecord>> {
+    let mut candidates = reader.list_candidate_publishers(claims);
+    candidates.sort_by_key(|record| {
+        Reverse((
+            record.scope.get_rule().map(|rule| rule.claims.len()),
+            record.created_at_unix_ms,
+            record.token_hash,
+        ))
+    });
+    candidates
 }
 
 async fn refresh_keys(verifier: Weak<IdTokenVerifier>) {

@@ -373,3 +373,32 @@ async fn jobs_pending_request_ends_with_its_authorization_or_its_publisher() -> 
     );
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn jobs_keep_signing_while_a_changed_rule_waits_for_its_edition() -> Result<()> {
+    let (cluster, server) = start_cluster(1, 2, json!([])).await;
+    let rule = server.get_issuer().create_rule();
+    list_publisher(&cluster, &rule).await?;
+    let mut changed_rule = rule.clone();
+    changed_rule.claims.insert("run_id".into(), "*".into());
+    (cluster.client)
+        .add_publisher(&"left-pad-ci-2".parse()?, None, &changed_rule)
+        .await?;
+    start_job(&cluster, &server)
+        .sign(&create_request("group-1", "release"), WAIT_TIMEOUT)
+        .await?;
+
+    // Members verify the earlier rule only while the gateways trust it.
+    cluster.client.remove_publishers("left-pad-ci").await?;
+    let result = start_job(&cluster, &server)
+        .sign(
+            &create_request("group-1", "after the removal"),
+            WAIT_TIMEOUT,
+        )
+        .await;
+    assert!(
+        matches!(&result, Err(Error::Rejected(problem)) if problem.code == "authorization_required"),
+        "{result:?}"
+    );
+    Ok(())
+}
