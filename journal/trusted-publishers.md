@@ -82,3 +82,21 @@ Ordering the used functions at link time would remove that and much of the older
 - `jsonwebtoken` has no `ring` backend any more. Its provider interface takes one in 30 lines.
 - The first cache of verified tokens skipped the check of the issuer, so a removed publisher got `claim_mismatch` for a known token and `untrusted_issuer` for a new one.
 - Renewing at half of the lifetime is not enough: a paused client sends an expired token. Both clients now replace it and repeat the call.
+
+## Independent check
+
+Another model read the code, and ran separate processes that were set up through `registry.toml`, with an ES256 issuer of its own.
+
+**Found: a changed rule stopped its publisher's jobs.** The new rule must be added first, to get its requester key. It outranked the listed one at once, so every job got
+`authorization_required` until the members had approved it and the edition was published. The record that authenticates a call and the rule that members verify are now chosen apart:
+members get the first matching rule that the manifest lists. A choice for each group would also cover an edition that switches only some groups, but the store and the members keep one rule
+for each job key. The test is `jobs_keep_signing_while_a_changed_rule_waits_for_its_edition`.
+
+These held:
+
+- Another repository's job could not read, list, cancel or submit a group's requests.
+- 1,000 pending jobs were signed within 8 s of a kill of all gateways and signers.
+- Beside 1,500 pending jobs with a withdrawn key, another group's jobs took 10 ms. The first new job of their own group took 1.8 s, and later ones 10 ms.
+- 300 connections with an invented key id, at an issuer that took 4 s to answer, delayed no job.
+- No file held an unbound token or a proof of possession.
+- Jobs were signed through a coordinator of 0.3.0, beside a member of 0.3.0.
