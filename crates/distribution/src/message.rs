@@ -57,6 +57,13 @@ pub(crate) enum ToSubscriber {
     RecordOffer(Offer),
 }
 
+/// Answers a fetch that the newest edition has no signature for.
+pub(crate) const EMPTY_TRANSFER: ToSubscriber = ToSubscriber::Chunk {
+    offset: 0,
+    bytes: Bytes::new(),
+    is_last: true,
+};
+
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Offer {
     pub header_json: Bytes,

@@ -28,7 +28,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Installer,
-    message::{GatewayFiles, ToPublisher, ToSubscriber, decode_frame, send_message},
+    message::{
+        EMPTY_TRANSFER, GatewayFiles, ToPublisher, ToSubscriber, decode_frame, send_message,
+    },
     publication::Publication,
 };
 
@@ -366,13 +368,16 @@ impl Publisher {
         let key = PublicKey(link.get_peer_key());
         while fetches.changed().await.is_ok() {
             let base_hash = *fetches.borrow_and_update();
-            match base_hash {
-                None => send_chunks(&link, self.encode_part(key).await).await,
-                Some(base_hash) => {
-                    if let Some(change) = self.create_change(key, base_hash).await {
-                        send_chunks(&link, change.into_chunks(CHUNK_BYTES)).await;
-                    }
-                }
+            let pieces: Option<Box<dyn Iterator<Item = Bytes> + Send>> = match base_hash {
+                None => (self.encode_part(key).await).map(|json| Box::new([json].into_iter()) as _),
+                Some(base_hash) => (self.create_change(key, base_hash).await)
+                    .map(|change| Box::new(change.into_chunks(CHUNK_BYTES)) as _),
+            };
+            match pieces {
+                Some(pieces) => send_chunks(&link, pieces).await,
+                // An edition with the other digest scheme has followed the offer. The node tries no
+                // later offer until this transfer ends.
+                None => send_message(&link, &EMPTY_TRANSFER),
             }
             tokio::time::sleep(MIN_TRANSFER_INTERVAL).await;
         }

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use frostproof_protocol::{Manifest, ManifestDocument, PublicKey, json::parse_json};
 use frostproof_provision::{
     EnrollmentFile, SignedChange,
@@ -405,8 +405,10 @@ impl Subscriber {
             + Duration::from_secs(content_bytes / MIN_TRANSFER_BYTES_PER_SECOND);
         let result = timeout(duration, result).await;
         self.lock_state().transfer = None;
-        (result.with_context(|| format!("the transfer took over {duration:?}"))?)
-            .context("the link ended, or the part exceeds its signed size")
+        let bytes = (result.with_context(|| format!("the transfer took over {duration:?}"))?)
+            .context("the link ended, or the part exceeds its signed size")?;
+        ensure!(!bytes.is_empty(), "the gateway no longer offers it");
+        Ok(bytes)
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {

@@ -20,7 +20,9 @@ use tokio::{
 
 use crate::{
     Publisher, Reloads, Subscriber,
-    message::{Offer, ToPublisher, ToSubscriber, decode_frame, send_message},
+    message::{
+        EMPTY_TRANSFER, Offer, ToPublisher, ToSubscriber, decode_frame, encode_frame, send_message,
+    },
     publication::Publication,
     publisher::send_chunks,
 };
@@ -73,6 +75,8 @@ struct Signer {
 
 struct Gateway {
     link: Link,
+    /// What it sends arrives in `events`.
+    reverse_link: Link,
     events: mpsc::Receiver<LinkEvent>,
     _tasks: (ListenerGuard, TaskGuard),
 }
@@ -146,7 +150,7 @@ impl Gateway {
         let Some(LinkEvent::Connected(subscriber_link)) = signer_events.recv().await else {
             panic!("the dialer did not connect");
         };
-        subscriber.filter_event(LinkEvent::Connected(subscriber_link));
+        subscriber.filter_event(LinkEvent::Connected(subscriber_link.clone()));
         let subscriber = subscriber.clone();
         tokio::spawn(async move {
             while let Some(event) = signer_events.recv().await {
@@ -158,6 +162,7 @@ impl Gateway {
         };
         let mut gateway = Gateway {
             link,
+            reverse_link: subscriber_link,
             events,
             _tasks: (listener, dialer),
         };
@@ -330,6 +335,51 @@ async fn signer_fetches_only_the_change_and_takes_no_forged_one() {
             send_chunks(&gateway.link, answer.into_chunks(100)).await;
         }
         signer.expect_delivery(&edition).await;
+    }
+}
+
+#[tokio::test]
+async fn fetch_after_an_edition_with_the_other_scheme_gets_an_empty_transfer() {
+    let edition = generate_edition(2, 3);
+    let manifest = Arc::new(edition.to_manifest());
+    let sign = |scheme| {
+        Some(Signatures::sign_with_scheme(
+            scheme,
+            &manifest,
+            &edition.registry_key,
+        ))
+    };
+    let base_hash = manifest.get_content_digest().0;
+    for (json_signatures, record_signatures, fetch) in [
+        (
+            sign(DigestScheme::Json),
+            None,
+            ToPublisher::FetchChange { base_hash },
+        ),
+        (None, sign(DigestScheme::Records), ToPublisher::Fetch),
+    ] {
+        let (signer, directory) = (Signer::start(), tempfile::tempdir().unwrap());
+        // The publisher's peer is the listener, so the edition lists that as a signer.
+        let mut peer = signer.connect_gateway().await;
+        let mut document = edition.document.clone();
+        document.signers[0].key = PublicKey(peer.reverse_link.get_peer_key());
+        let manifest = Arc::new(Manifest::new(document).unwrap());
+        let publisher = Publisher::open(signer.reloads.get_installer(), directory.path());
+        publisher.set_committed_edition(&manifest, json_signatures, record_signatures);
+        publisher.filter_event(LinkEvent::Connected(peer.reverse_link.clone()));
+        publisher.filter_event(LinkEvent::Frame(
+            peer.reverse_link.get_id(),
+            encode_frame(&fetch),
+        ));
+        loop {
+            match timeout(TIMEOUT, peer.events.recv()).await {
+                Ok(Some(LinkEvent::Frame(_, frame))) if frame == encode_frame(&EMPTY_TRANSFER) => {
+                    break;
+                }
+                Ok(Some(LinkEvent::Frame(..))) => {}
+                other => panic!("expected an empty transfer for {fetch:?}, got {other:?}"),
+            }
+        }
     }
 }
 
