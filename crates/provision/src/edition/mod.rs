@@ -11,8 +11,8 @@ use std::{
 };
 
 use frostproof_protocol::{
-    Enrollment, GatewayEntry, GroupEntry, MANIFEST_VERSION, Manifest, ManifestDocument, Record,
-    RequesterEntry, Signed, SignerEntry,
+    Enrollment, GatewayEntry, GroupEntry, MANIFEST_VERSION, Manifest, ManifestDocument, Name,
+    Record, RequesterEntry, Signed, SignerEntry,
 };
 use serde::de::DeserializeOwned;
 
@@ -27,7 +27,7 @@ use crate::{
     error::ResultExt,
     extract::copy_with_enrollment,
     files::{Access, list_json_files, read_versioned_json},
-    map_in_parallel, save_manifest, validate_changes,
+    map_in_parallel, save_manifest, summarize_names, validate_changes,
 };
 
 const MAX_SUBMISSION_BYTES: u64 = 64 << 20;
@@ -70,8 +70,37 @@ pub fn build_manifest(
         check_former_gateways(previous, &manifest)?;
         check_manifest_update(previous, &manifest)?;
     }
+    if let Some(base) = base {
+        check_added_gateways(plan, base, &manifest)?;
+    }
     validate_changes(base, &manifest, |_| false)?;
     Ok(manifest)
+}
+
+/// Fails if `group_defaults` names an added gateway, and so seems to apply to an omitted group that
+/// serves bearer tokens. That gateway would reject the group's requests.
+fn check_added_gateways(plan: &Plan, base: &Manifest, manifest: &Manifest) -> Result<()> {
+    let is_base_gateway =
+        |name: &Name| (base.get_document().gateways.iter()).any(|entry| entry.name == *name);
+    for GatewayEntry { name, .. } in &plan.gateways {
+        if is_base_gateway(name) || !plan.group_defaults.requesters.contains(name) {
+            continue;
+        }
+        let planned_ids = HashSet::<_>::from_iter(plan.groups.iter().map(|group| &group.id));
+        let groups = manifest.get_document().groups.iter().filter(|group| {
+            !group.retired
+                && !planned_ids.contains(&group.id)
+                && !group.requesters.contains(name)
+                && group.requesters.iter().any(is_base_gateway)
+        });
+        if let Some(ids) = summarize_names(groups.map(|group| &group.id)) {
+            return Err(format!(
+                "group_defaults.requesters does not apply to the omitted groups {ids}, so it would reject their requests; \
+                 list them in the plan, or remove it from group_defaults.requesters and add it to them in later editions"
+            )).with_subject(format_args!("gateway {name}"));
+        }
+    }
+    Ok(())
 }
 
 /// Each of `groups` replaces the group of `base` with its id, or follows them all.
