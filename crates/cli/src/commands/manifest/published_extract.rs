@@ -18,8 +18,8 @@ use crate::{client_commands::connection::Connection, commands::online::call_gate
 
 /// The member's files that hold an extract.
 pub struct ExtractFiles<'a> {
-    /// The signer starts with it. An incremental edition is written here only if the file is missing,
-    /// since the gateways deliver the rest.
+    /// The signer starts with it. An incremental edition is written here only if the file is missing
+    /// or lists other gateways, since the gateways deliver the rest.
     pub manifest_path: &'a Path,
     /// Holds the last incremental edition that was fetched and validated. It may be deleted.
     pub copy_directory: PathBuf,
@@ -81,7 +81,10 @@ impl ExtractFiles<'_> {
             if let Err(error) = self.save_copy(copied.as_ref(), manifest) {
                 eprintln!("Cannot keep a copy of the extract: {error:#}");
             }
-            if self.manifest_path.exists() {
+            if self.manifest_path.exists()
+                && ManifestPreamble::read(self.manifest_path)?.gateways
+                    == manifest.get_document().gateways
+            {
                 return Ok(());
             }
         }
