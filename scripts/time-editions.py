@@ -243,7 +243,9 @@ def time_addition(cluster: Cluster, is_incremental: bool) -> None:
 
     steps: dict[str, Callable[[], None]] = {
         "build_s": lambda: cluster.run_command("manifest", "build", plan, *options),
-        "sign_s": lambda: cluster.run_command("manifest", "sign", edition, "--key-file", key_file),
+        "sign_s": lambda: cluster.run_command(
+            "manifest", "sign", edition, "--key-file", key_file, "--upgraded-nodes-only"
+        ),
         "publish_s": lambda: cluster.run_command("manifest", "publish", edition),
         "enroll_s": lambda: cluster.run_for_members(list_enroll_words),
         "signature_s": lambda: cluster.run_command("sign", "--group", group_id, artifact),

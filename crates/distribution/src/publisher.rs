@@ -319,7 +319,7 @@ impl Publisher {
                         && publication.json_signatures.is_none()
                     {
                         let key = PublicKey(peer.link.get_peer_key());
-                        tracing::warn!(%key, "a node of release 0.3.0 cannot load this edition; sign it with --whole-extracts, and publish it again");
+                        tracing::warn!(%key, "a node of release 0.3.0 cannot load this edition; sign it without --upgraded-nodes-only, and publish it again");
                     }
                 }
             }

@@ -137,7 +137,7 @@ pub(super) async fn get_signer_manifest(
         return Ok(([(header::CONTENT_TYPE, "application/octet-stream")], body).into_response());
     }
     let json = publisher.encode_part(operator.signer.key).await;
-    let detail = "this gateway has no published edition that lists the signer, and that was signed whole or with --whole-extracts";
+    let detail = "this gateway has no published edition that lists the signer, and that was signed without --upgraded-nodes-only";
     let json = json.ok_or_else(|| Problem::new(ErrorCode::ManifestMismatch, detail))?;
     Ok(([(header::CONTENT_TYPE, "application/json")], json).into_response())
 }

@@ -4,6 +4,7 @@ mod approvals;
 mod cluster;
 mod dev;
 mod gateway_commands;
+mod incremental_editions;
 mod members;
 mod provisioning;
 mod setup_guide;

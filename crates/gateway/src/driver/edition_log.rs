@@ -255,7 +255,7 @@ impl EditionLog {
             )
         {
             return Err(PublicationError::Refused(format!(
-                "{names} cannot load an incremental edition before an upgrade: sign it with --whole-extracts"
+                "{names} cannot load this edition before an upgrade: sign it without --upgraded-nodes-only"
             )));
         }
         let commands = (edition.create_commands(&self.reader, Some(&running)))

@@ -33,9 +33,11 @@ pub struct SignArguments {
     /// The registry's key, which every node pins
     #[arg(long, value_name = "FILE")]
     key_file: PathBuf,
-    /// Sign an incremental edition for nodes of release 0.3.0 too, which takes time with many groups
+    /// Sign an incremental edition faster with many groups; a node of release 0.3.0 then cannot load it
+    // Off by default, since no gateway knows the release of a node that is offline, and that node
+    // would miss the edition's revocations. See `journal/incremental-editions.md`.
     #[arg(long)]
-    whole_extracts: bool,
+    upgraded_nodes_only: bool,
 }
 
 impl SignArguments {
@@ -52,7 +54,7 @@ impl SignArguments {
             .with_context(|| self.directory.display().to_string())?;
         // A file that stayed would keep an earlier key's signatures in the publication.
         if schemes.is_empty()
-            || self.whole_extracts
+            || !self.upgraded_nodes_only
             || self.directory.join(SIGNATURES_FILE_NAME).exists()
         {
             schemes.push(DigestScheme::Json);
