@@ -28,7 +28,7 @@ The last column had 4 CPUs. With 2,500 signers only the new group's members run.
 | --- | --- | --- |
 | The unit of transfer and storage | One binary change, as splices of three lists. A whole edition is a change from nothing, so files, the log, links and HTTP share one format. | The log's linked records, in JSON: a gateway would have had to scan 100,000 index entries to find what changed, and every other place needed a second format. |
 | The digest | The SHA-256 of the records' cached hashes: 3.2 MB at 100,000 groups | The multiset hash that the log had. Its update takes constant time, but a start maps each record to a curve point, and an extract's digest would need stored state for each signer. A Merkle tree would save about 2 ms an edition. |
-| Signatures for release 0.3.0 | Only on request. A gateway refuses an edition without them while such a node is connected. | Always: they hash the JSON of all extracts, 5 GB at 100,000 groups, since each covers its whole content. |
+| Signatures for release 0.3.0 | Unless the registry opts out (at first only on request: see the last section). A gateway refuses an edition without them while such a node is connected. | Always: they hash the JSON of all extracts, 5 GB at 100,000 groups, since each covers its whole content. |
 | Signatures of extracts | One for each signer, as before | One signature of a Merkle root. It would save 260 kB and 2,500 verifications an edition, which do not grow with the groups, and would need a second kind of offer. |
 | What `manifest sign` reads | The whole edition, from a binary snapshot | Only the change, with digests from the build: the offline key would sign what it cannot see. |
 | What the plan lists | With `--incremental`, only new and changed groups | The whole plan has 25 MB of TOML at 100,000 groups. |
@@ -85,3 +85,16 @@ Each change by itself, at 100,000 groups and 2,500 signers:
   about 10 s of CPU time, half of it in the kernel's compaction of memory, since 15 of them shared one machine. Enrollments that only add, and approvals as a snapshot with changes, would remove both.
 - A node's first start checks every group's shares, at 0.6 ms of CPU time each.
 - A retired group keeps its record, about 2.5 kB in memory, since its evidence must stay checkable.
+
+## Independent check
+
+Each find was shown with the commands of the setup guide, on separate processes.
+
+| find | change | rejected |
+| --- | --- | --- |
+| A signer of 0.3.0 that was offline during a publication stayed on the earlier serial, and so kept a removed format. | `manifest sign` signs for 0.3.0 unless it gets `--upgraded-nodes-only`, which the figures above need. | Refusing while any node is offline: among thousands of signers one always is. Recording each node's release in the log: a node can go back. |
+| A node that fetched an incremental edition just after a whole one had replaced it got no answer. It loaded the later one only after the transfer's timeout: 10 s, against 0.3 s with whole editions alone. That timeout grows by 4 s for each MiB of the node's part. | The gateway answers with an empty transfer. | |
+| An incremental plan replaced a gateway and named the new one in `group_defaults`. The build succeeded, and that gateway answered 403 for the existing groups. | The build fails, and names the groups. | Adding the gateway to the omitted groups: at 100,000 groups that change exceeds a publication. |
+| `manifest enroll --online` left a replaced gateway in the member's file, which a signer with an empty `data_dir` dials. | It replaces the file when the gateways differ. | |
+
+A signer, a coordinator and a gateway that had missed seven editions of both kinds caught up, and so did a cluster that was restored from the backup of an incremental edition.
