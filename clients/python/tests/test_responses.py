@@ -2,6 +2,7 @@
 
 import base64
 import json
+import select
 import socket
 import threading
 import time
@@ -94,6 +95,12 @@ def start_server():
         yield start_scripted_server
 
 
+@pytest.fixture
+def long_probe_timeout(monkeypatch):
+    """A late probe rightly moves a call, so a test that counts calls must not depend on one."""
+    monkeypatch.setattr("frostproof._health._SILENCE_TIMEOUT_SECONDS", 60)
+
+
 def sign_request(*servers, request=REQUEST, response_timeout_seconds=60):
     urls = [f"http://127.0.0.1:{server.server_port}" for server in servers]
     pinned_keys = {"group-0": GROUP_KEY.public_key().public_bytes_raw()}
@@ -106,6 +113,7 @@ def sign_request(*servers, request=REQUEST, response_timeout_seconds=60):
 @pytest.mark.parametrize(
     ("status", "body"), [(429, create_problem(429)), (200, {"results": [create_problem(429)]})]
 )
+@pytest.mark.usefixtures("long_probe_timeout")
 def test_retry_after_delays_the_retry_on_the_same_gateway(start_server, status, body):
     server = start_server((status, {"Retry-After": "2"}, body), create_signed_response())
     other_server = start_server()
@@ -120,6 +128,7 @@ def test_retry_after_delays_the_retry_on_the_same_gateway(start_server, status, 
     ("status", "body"),
     [(503, create_problem(503)), (502, "error page"), (200, {"results": [create_problem(503)]})],
 )
+@pytest.mark.usefixtures("long_probe_timeout")
 def test_server_error_fails_over_with_the_same_idempotency_key(start_server, status, body):
     servers = [start_server((status, {}, body)), start_server(create_signed_response())]
     sign_request(*servers)
@@ -256,6 +265,7 @@ def test_rejected_poll_leaves_the_outcome_unknown_and_names_the_request(
     assert error.request_id == pending["id"]
 
 
+@pytest.mark.usefixtures("long_probe_timeout")
 def test_gateway_that_cannot_authorize_is_left_for_one_that_can(start_server):
     problem = create_problem(403) | {"code": "authorization_required"}
     unlisted_server = start_server(*[(200, {}, {"results": [problem]})] * 10)
@@ -282,9 +292,18 @@ def test_batch_polls_large_requests_concurrently(start_server):
 def test_upload_leaves_a_silent_gateway_after_the_hedges_are_spent(start_server, monkeypatch):
     monkeypatch.setattr("frostproof._health._INITIAL_HEDGE_COUNT", 0)
     server = start_server(create_signed_response(GROUP_KEY.sign(LARGE_REQUEST.statement.payload)))
-    # The upload would start at a gateway that is ready from the start.
-    server.first_probe_statuses, server.readiness_status = iter([503]), 200
+    server.readiness_status = 200
     with socket.create_server(("127.0.0.1", 0)) as listener:
+
+        def answer_after_upload_starts():
+            # The first answer selects the upload's gateway, which accepts no further connection.
+            with listener.accept()[0] as probe:
+                probe.recv(4096)
+                probe.sendall(b"HTTP/1.0 200 OK\r\n\r\n")
+            select.select([listener], [], [], 60)
+            yield 200
+
+        server.first_probe_statuses = answer_after_upload_starts()
         silent_server = SimpleNamespace(server_port=listener.getsockname()[1])
         sign_request(silent_server, server, request=LARGE_REQUEST, response_timeout_seconds=2)
 
@@ -349,6 +368,7 @@ def test_waiting_call_leaves_a_gateway_that_is_far_from_the_leader(start_server)
     assert len(far_server.calls) == len(near_server.calls) == 1
 
 
+@pytest.mark.usefixtures("long_probe_timeout")
 def test_authorization_required_is_not_final_before_every_gateway_has_returned_it(start_server):
     problem = create_problem(403) | {"code": "authorization_required"}
     unlisted_server = start_server(*[(200, {}, {"results": [problem]})] * 10)
