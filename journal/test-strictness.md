@@ -126,3 +126,14 @@ All three are strict again. Each transfer test runs eight start times, which spa
 
 `running_gateway_exits_when_it_reads_a_damaged_value` damages a value under a sole gateway, and takes a backup. A first version read the request with a call, which memory answers.
 A client that starts calls each 20 ms without waiting would need only one run. But its longest call was 300 to 320 ms where a lone client's is 396, so it misses the worst case.
+
+## Independent check of the tests that changed with degraded regions
+
+| test | finding | change |
+| --- | --- | --- |
+| `hidden_cheater_is_in_at_most_three_attempts_of_a_request` | The old round trips showed no break of P4: the cheater was in two attempts, and the test expects exactly three. In 600 drawn sets of round trips it was never in more than three, and without the limit in up to 12. But the test passed without the limit, with either set of round trips. | The cheater ranks first, and the test also runs without extra sets. Without the limit it counts five. |
+| `test_upload_leaves_a_silent_gateway_after_the_hedges_are_spent` | After a pause of 100 ms the upload never went to the silent gateway, so the test passed with a client that never leaves one. | The silent gateway answers the first probe. That client now fails with and without the pause. |
+| `test_lost_probe_causes_no_hedge_of_an_upload` | It still fails if the body's size prolongs no silence. | None. |
+| Four Python tests that count calls | With probes delayed by up to 0.4 s, two of them failed: the client rightly leaves a gateway whose probe is late. | Their probes get a long timeout. The assertions are the same. |
+| `quick_seeds_pass_and_reach_rare_branches` | The same 400 seeds must pass, and each branch must still occur. | None. |
+| Seeds with a CI job | They limited the clock errors of gateways too, which only members need. | Gateways get the whole range again. 500 such seeds pass. |

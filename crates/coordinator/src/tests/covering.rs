@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{
     lossy_stream::LinkConditions,
-    network::{Cryptography, Network, ms},
+    network::{Cryptography, Network, create_single_set_config, ms},
     scripted_signer::Behavior,
 };
 use crate::{AttemptKind, Input, SchedulingConfig, member_mask::has_member};
@@ -177,18 +177,20 @@ fn release_gets_few_extra_sets() {
 /// Near accomplices fail one attempt after another, all before any distant share has arrived.
 #[test]
 fn hidden_cheater_is_in_at_most_three_attempts_of_a_request() {
-    let mut network = Network::new(SchedulingConfig::default());
-    network.set_round_trip(0..9, ms(200));
-    network.set_round_trip(9..15, ms(600));
-    network.set_round_trip(10..14, ms(400));
-    network.start();
-    network.set_round_trip(10..14, ms(1));
-    network.set_behavior(10..14, Behavior::Decline);
-    network.set_behavior(0..1, Behavior::InvalidShare);
-    assert!(network.sign_request().attempt_count > 3);
-    let attempts = network.list_attempts().into_iter();
-    assert_eq!(
-        attempts.filter(|attempt| has_member(attempt.1, 0)).count(),
-        3
-    );
+    let spoiled_counts = [SchedulingConfig::default(), create_single_set_config()].map(|config| {
+        let mut network = Network::new(config);
+        // The cheater ranks first, so only the limit keeps it out of a set.
+        network.set_round_trip(0..1, ms(100));
+        network.set_round_trip(1..9, ms(200));
+        network.set_round_trip(9..15, ms(600));
+        network.set_round_trip(10..14, ms(400));
+        network.start();
+        network.set_round_trip(10..14, ms(1));
+        network.set_behavior(10..14, Behavior::Decline);
+        network.set_behavior(0..1, Behavior::InvalidShare);
+        assert!(network.sign_request().attempt_count > 3);
+        let attempts = network.list_attempts().into_iter();
+        attempts.filter(|attempt| has_member(attempt.1, 0)).count()
+    });
+    assert_eq!(spoiled_counts, [3, 3]);
 }

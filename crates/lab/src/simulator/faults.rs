@@ -98,7 +98,7 @@ impl Simulation {
             // A coordinator reads no wall clock.
             8 if self.nodes[node].role != Role::Coordinator => {
                 // A member judges a job's token by its clock, so a larger error would make it faulty.
-                let max_offset_ms = if self.job.is_some() {
+                let max_offset_ms = if self.job.is_some() && self.nodes[node].role == Role::Signer {
                     86_400_000
                 } else {
                     MAX_CLOCK_OFFSET_MS
