@@ -116,10 +116,7 @@ impl Candidates {
             if !has_capacity && (health > worst_awaited_health || link.pool.has_missed_refill()) {
                 return None;
             }
-            let (latency, timeout) = (
-                link.latency.get_latency(),
-                link.latency.reply.get_timeout(margin),
-            );
+            let (latency, timeout) = (link.latency.get_latency(), link.latency.get_timeout(margin));
             // Members rotate unless their latencies differ by more than noise. One that has just
             // answered is the least likely to stall.
             let fraction = if has_member(request.answered_mask, member) {

@@ -493,7 +493,7 @@ impl Coordinator {
                     && !is_in_burst)
                     .then_some(candidate.silence_class),
                 latency: candidate.latency,
-                idle_timeout: link.latency.reply.get_timeout(idle_margin),
+                idle_timeout: link.latency.get_timeout(idle_margin),
                 straggler_allowance: None,
             }
         }));

@@ -19,6 +19,8 @@ pub struct Latency {
     /// The last pong, if it missed the timeout and no share has been on time since. The median needs
     /// five samples to follow a path that has degraded, and each would cost an attempt.
     late_round_trip: Option<Duration>,
+    /// The pong before `late_round_trip` was late too, so a stall does not explain it.
+    is_path_longer: bool,
     /// For display, since fast pongs can outnumber late shares in `reply`.
     pub last_share_time: Duration,
     /// By class.
@@ -41,6 +43,16 @@ impl Latency {
     /// Returns the expected time until a share.
     pub fn get_latency(&self) -> Duration {
         (self.reply.get_latency()).max(self.late_round_trip.unwrap_or_default())
+    }
+
+    /// Returns the time that a reply may take if it waits in no queue.
+    pub fn get_timeout(&self, margin: Duration) -> Duration {
+        self.reply.get_timeout(margin) + self.get_path_delay()
+    }
+
+    /// Returns by how much the path exceeds `reply`, which never follows it without single requests.
+    pub fn get_path_delay(&self) -> Duration {
+        (self.get_latency() - self.reply.get_latency()) * self.is_path_longer.into()
     }
 
     pub fn get_round_trip(&self) -> Duration {
@@ -99,6 +111,7 @@ impl Latency {
         let sample = now - sent_at;
         let is_late = self.reply.has_samples() && sample > self.reply.get_timeout(margin);
         let previous = std::mem::replace(&mut self.late_round_trip, is_late.then_some(sample));
+        self.is_path_longer = is_late && previous.is_some();
         // A late pong is no sample. So one pong shows the path's recovery too, and those of a degraded
         // region, which arrive in a row, do not lengthen the timeouts of all signers.
         Some(match (is_late, previous) {

@@ -124,6 +124,7 @@ impl Link {
     /// Returns the time of a round that waits for no backfill. It follows a path that has become longer.
     fn get_unloaded_latency(&self) -> Duration {
         (self.latency.reply.get_latency()).max(self.latency.get_round_trip())
+            + self.latency.get_path_delay()
     }
 
     /// Groups with a backlog leave half of the window to the others. Small packages overtake

@@ -292,8 +292,7 @@ impl Signers {
         if count > 0 {
             let count = u16::try_from(count).expect("the count is below MAX_POOL_SIZE");
             let allowance = link.get_queue_allowance(TrafficClass::Backfill, 0);
-            let deadline =
-                now + link.latency.reply.get_timeout(margin) + allowance + SILENCE_TIMEOUT;
+            let deadline = now + link.latency.get_timeout(margin) + allowance + SILENCE_TIMEOUT;
             self.timers.set(Timer::Refill(index), deadline);
             self.send_message(index, CoordinatorToSigner::RequestCommitments { count });
         }
@@ -417,15 +416,8 @@ impl Signers {
     /// Returns whether any signer answers. Call it with each heartbeat.
     pub fn check_reachability(&mut self, now: Duration) -> bool {
         let (signers, margin) = (&self.signers, self.get_timeout_margin(TrafficClass::Single));
-        let get_timeout = |index: usize| {
-            Some(
-                signers[index]
-                    .get_ready_link()?
-                    .latency
-                    .reply
-                    .get_timeout(margin),
-            )
-        };
+        let get_timeout =
+            |index: usize| Some(signers[index].get_ready_link()?.latency.get_timeout(margin));
         if let Some(index) = (self.reachability).select_signer(now, signers.len(), get_timeout) {
             self.send_ping(now, index);
         }
@@ -511,7 +503,7 @@ impl Signers {
         let link = self[index].get_link_mut();
         let (token, interval) = link.latency.start_ping(now, max_interval);
         link.expect_message(
-            now + link.latency.reply.get_timeout(margin)
+            now + link.latency.get_timeout(margin)
                 + link.get_queue_allowance(TrafficClass::Backfill, 0),
         );
         self.schedule_ping(now, index, interval);

@@ -100,3 +100,17 @@ fn member_that_pauses_during_a_backfill_gets_no_time_for_its_queue() {
     let latency = network.get_max_latency(backfill);
     assert!(latency < ms(600), "{latency:?}");
 }
+
+#[test]
+fn timeouts_follow_a_longer_path_without_single_requests() {
+    for class in [TrafficClass::Release, TrafficClass::Backfill] {
+        for signer_indices in [0..7, 0..15] {
+            let mut network = start_model(1);
+            network.set_round_trip(signer_indices, ms(300));
+            network.run_for(ms(120_000));
+            network.submit_batch(0, class, 100);
+            network.wait_until_signed();
+            assert_eq!(network.list_attempts().len(), 100, "{class:?}");
+        }
+    }
+}
