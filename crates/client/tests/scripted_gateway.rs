@@ -34,8 +34,23 @@ struct ReceivedCall {
 
 type CallLog = Arc<Mutex<Vec<ReceivedCall>>>;
 
+/// Makes time advance by one tick for each round of the test's runtime, and never faster than real
+/// time. A test with several gateways needs this: the client counts a gateway whose probe is late as
+/// lost, so a delay of the process would change the order of calls.
+fn start_virtual_clock() {
+    const TICK: Duration = Duration::from_millis(1);
+    tokio::time::pause();
+    tokio::spawn(async {
+        loop {
+            // The kernel delivers loopback packets in real time.
+            std::thread::sleep(TICK);
+            tokio::time::advance(TICK).await;
+        }
+    });
+}
+
 /// Starts a gateway whose `script` receives each call and the number of earlier calls. It is never
-/// ready, so it gets no hedge, and the order of calls does not depend on timing.
+/// ready, so it gets a hedge only from a gateway that is lost.
 async fn start_gateway(
     script: impl Fn(&ReceivedCall, usize) -> Response + Clone + Send + Sync + 'static,
 ) -> (String, CallLog) {
@@ -109,6 +124,7 @@ fn create_response(body: Value) -> Response {
 
 #[tokio::test]
 async fn fails_over_from_silent_and_unavailable_gateways_with_one_key() {
+    start_virtual_clock();
     let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let silent_url = format!("http://{}", silent.local_addr().unwrap());
     let (unavailable_url, unavailable_log) =
@@ -134,6 +150,7 @@ async fn fails_over_from_silent_and_unavailable_gateways_with_one_key() {
 /// Without a hedge, the silent gateway would hold the call beyond `TIMEOUT`.
 #[tokio::test]
 async fn hedges_a_submission_and_a_batch_past_a_silent_gateway() {
+    start_virtual_clock();
     let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let silent_url = format!("http://{}", silent.local_addr().unwrap());
     let (url, _) = start_gateway_with_readiness(StatusCode::OK, |call, _| {
@@ -189,6 +206,7 @@ async fn rejects_a_signature_of_another_message() {
 
 #[tokio::test]
 async fn does_not_retry_a_final_error_and_encodes_path_segments() {
+    start_virtual_clock();
     let (url, log) = start_gateway(|_, call_index| {
         create_response(match call_index {
             0 => create_token_list(),
@@ -208,6 +226,7 @@ async fn does_not_retry_a_final_error_and_encodes_path_segments() {
 
 #[tokio::test]
 async fn timeout_names_the_acknowledged_request() {
+    start_virtual_clock();
     let (url, _) = start_gateway(|_, _| create_response(create_pending_body())).await;
     let result = create_client(&[&url])
         .sign(&create_request("a"), Duration::from_secs(3))
@@ -279,6 +298,7 @@ async fn batch_resubmits_throttled_and_pending_items_and_reports_each_once() {
 
 #[tokio::test]
 async fn batch_fails_over_when_its_items_are_unavailable() {
+    start_virtual_clock();
     let create_batch_response =
         |result| create_response(json!({"status": 200, "results": [result]}));
     let (isolated_url, _) =
@@ -295,6 +315,7 @@ async fn batch_fails_over_when_its_items_are_unavailable() {
 
 #[tokio::test]
 async fn batch_skips_retry_after_once_for_each_unavailable_gateway() {
+    start_virtual_clock();
     let respond = |result| {
         (
             [("retry-after", "3600")],
@@ -486,6 +507,7 @@ async fn batch_polls_a_large_request_by_id() {
 
 #[tokio::test]
 async fn batch_reaches_the_third_gateway_past_two_that_are_ready_and_fail() {
+    start_virtual_clock();
     let mut urls = Vec::new();
     for result in [
         create_problem_body(503),
@@ -543,6 +565,7 @@ async fn rejected_poll_leaves_the_outcome_unknown_and_names_the_request() {
 
 #[tokio::test]
 async fn gateway_that_lacks_a_path_is_left_for_one_of_a_later_release() {
+    start_virtual_clock();
     let (old_url, _) =
         start_gateway(|_, _| create_response(json!({"status": 404, "code": "path_not_found"})))
             .await;
@@ -561,6 +584,7 @@ async fn gateway_that_lacks_a_path_is_left_for_one_of_a_later_release() {
 
 #[tokio::test]
 async fn gateway_that_cannot_authorize_is_left_for_one_that_can() {
+    start_virtual_clock();
     for is_batch in [false, true] {
         let (unlisted_url, _) = start_gateway(|call, _| {
             create_item_response(
@@ -581,6 +605,7 @@ async fn gateway_that_cannot_authorize_is_left_for_one_that_can() {
 
 #[tokio::test]
 async fn authorization_required_is_not_final_before_every_gateway_has_returned_it() {
+    start_virtual_clock();
     for is_batch in [false, true] {
         let (unlisted_url, _) = start_gateway(|call, _| {
             create_item_response(
@@ -647,6 +672,7 @@ async fn refusal_is_not_final_if_an_earlier_attempt_may_have_published_the_editi
 
 #[tokio::test]
 async fn rejected_hedge_leaves_the_outcome_at_a_silent_gateway_unknown() {
+    start_virtual_clock();
     let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let silent_url = format!("http://{}", silent.local_addr().unwrap());
     let (url, _) = start_gateway_with_readiness(StatusCode::OK, |_, _| {
@@ -773,11 +799,14 @@ async fn stalled_group_yields_to_the_later_groups_of_a_batch() {
 /// Its group `stalled` cannot sign.
 async fn create_client_with_stalled_group() -> (Arc<Client>, CallLog) {
     let (url, log) = start_gateway(|call, _| {
-        if call.uri.path() == "/v1/groups/stalled" {
+        // The client looks up each group that has an unanswered request, so `group-0` too.
+        if let Some(group) = call.uri.path().strip_prefix("/v1/groups/") {
+            let can_sign = group != "stalled";
             let key = get_public_key(&SigningKey::from_bytes(&[1; 32]));
-            return create_response(json!({"status": 200, "id": "stalled", "threshold": 1,
+            return create_response(json!({"status": 200, "id": group, "threshold": 1,
                 "public_key": key, "key_id": "", "descriptor_hash": Hash([0; 32]), "formats": [],
-                "members": [], "spare_member_count": -1, "can_sign": false}));
+                "members": [], "spare_member_count": if can_sign { 0 } else { -1 },
+                "can_sign": can_sign}));
         }
         let create_result = |item: &Value| match item["group"].as_str() {
             Some("stalled") => create_problem_body(429),
