@@ -98,3 +98,5 @@ Each find was shown with the commands of the setup guide, on separate processes.
 | `manifest enroll --online` left a replaced gateway in the member's file, which a signer with an empty `data_dir` dials. | It replaces the file when the gateways differ. | |
 
 A signer, a coordinator and a gateway that had missed seven editions of both kinds caught up, and so did a cluster that was restored from the backup of an incremental edition.
+
+The safe default has a cost. At 20,000 groups and 2,500 signers, on 4 CPUs of the loaded machine, `manifest sign` took 3.2 to 4.2 s in three editions, and 0.4 s without the signatures for 0.3.0.
