@@ -55,10 +55,29 @@ Both runs kept every promise. Neither had the machine to itself.
 The first run was saturated, so it cannot be compared with the earlier one on an idle machine. Its CPU time per signature was the same, 17.3 ms.
 
 **In the drawn run, the leader stayed in the degraded region.** It had been transferred for slowness 2.4 s before the fault. By the code, a successor then counts any delay as its load until it has been fast for 5 s, for up to five minutes,
-and a leader counts every rise of its round trip as such a delay. This is not fixed. A follower in the leader's region has no load and sees the same rise, so its report could show that the rise is distance.
+and a leader counts every rise of its round trip as such a delay. [The fix](#a-longer-path-is-no-load) is below.
 
 On separate machines beside a backfill, the winner of a region's loss transferred 3.6 s after its election, and its successor transferred back 4.3 s later. The first rated itself 449 ms and was rated 370 afterwards.
 That is when a leader first has a past with which to compare its queueing, and that past is only its first second. Requiring several seconds is the next thing to try.
+
+## A longer path is no load
+
+A test of the monitors confirmed the hold as a cause, and found a second one. A leader with no past counts any excess below an election's duration as load, and between regions that exceeds 200 ms.
+Both rules judged one figure, in which a slow disk, a busy CPU and a longer path look alike. Now the least round trip of the last 200 ms has a past of its own, and heartbeats carry its increase, so a successor knows its predecessor's.
+
+The table counts transfers in 36 s of virtual time, under a queue on all of the leader's links that follows the leader. It is for three regions; one site differs only in the first cell, with 1.
+
+| option | queue of 200 ms | queue that varies from 60 to 400 ms | a region degrades by 200 ms after a transfer |
+| --- | --- | --- | --- |
+| Before | 2 | 1 | The leader stays. |
+| Any increase over 100 ms is a fault | 36 | 28 | not run |
+| **It must also be twice the past and the predecessors' increase** | 2 | 3 | The leader leaves within 0.5 s. |
+| A follower in the leader's region must report the same increase | not built | | A region may have one gateway, and a congested uplink delays its neighbors too. |
+
+So a growing queue costs a transfer each time that it doubles. The drawn run was not repeated on real packets.
+
+This does not remove the needless transfers at saturation and beside a backfill. There the same classification errs in the other direction: a load first shows under a leader whose past does not explain it, and only a transfer tells it from a slow disk or CPU.
+A longer hold or a longer required past would make those transfers rarer, and would keep a leader with a slow disk for longer. Neither was built.
 
 ## What stops the rest
 

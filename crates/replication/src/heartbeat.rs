@@ -33,6 +33,8 @@ pub(crate) struct Heartbeat {
 pub(crate) struct PlacementReport {
     /// The part of `delay_us` that is the least round trip to a majority.
     pub quorum_round_trip_us: u32,
+    /// What even the shortest recent round trip to a majority exceeds that by. Zero on a follower.
+    pub round_trip_increase_us: u32,
     /// `None` if the application could not work under this leader.
     pub signing_delay_us: Option<u32>,
     pub preference_us: u32,

@@ -2,6 +2,9 @@
 //!
 //! A loaded leader does more work than its followers, so it is an outlier among them at times, as
 //! any successor would be. So its excess over their delay is also compared with its own past excess.
+//!
+//! A degraded region lengthens every round trip, which most loads do not. So that increase has a past
+//! of its own, and no peak or hold of another kind explains it (`journal/degraded-regions.md`).
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -24,12 +27,22 @@ const MAX_HOLD_DURATION: Duration = Duration::from_mins(5);
 /// For `MAX_HOLD_DURATION` after such a transfer, a peak of up to this size may last for any time:
 /// a load that comes and goes would otherwise move the leader each time.
 const MAX_LASTING_EXCESS: Duration = Duration::from_millis(50);
+/// A standing queue explains up to this multiple of its past length. Each transfer for a longer one
+/// multiplies that limit, so a load causes few.
+const INCREASE_MULTIPLIER: u32 = 2;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct DelaySample {
+    /// The leader's queueing less that of its fastest follower.
+    pub excess: Duration,
+    pub round_trip_increase: Duration,
+}
 
 #[derive(Default)]
 pub(super) struct DelayHistory {
-    /// The start and the highest excess of each period of this leadership, newest first.
-    periods: VecDeque<(Duration, Duration)>,
-    excess: Duration,
+    /// The start and the highest values of each period of this leadership, newest first.
+    periods: VecDeque<(Duration, DelaySample)>,
+    current: DelaySample,
     slow_since: Option<Duration>,
     /// Set after a slow leader's transfer.
     hold: Option<Hold>,
@@ -39,15 +52,26 @@ pub(super) struct DelayHistory {
 struct Hold {
     started_at: Duration,
     last_slow_at: Duration,
+    /// The highest `round_trip_increase` of any leader before this one, since the first transfer of the series.
+    predecessor_increase: Duration,
 }
 
 impl DelayHistory {
     pub fn start_hold(&mut self, now: Duration) {
         self.allows_lasting_peaks_until = now + MAX_HOLD_DURATION;
+        let previous = self.hold.as_ref().map(|hold| hold.predecessor_increase);
         self.hold = Some(Hold {
             started_at: now,
             last_slow_at: now,
+            predecessor_increase: (previous.unwrap_or_default())
+                .max(self.current.round_trip_increase),
         });
+    }
+
+    pub fn record_predecessor_increase(&mut self, increase: Duration) {
+        if let Some(hold) = &mut self.hold {
+            hold.predecessor_increase = hold.predecessor_increase.max(increase);
+        }
     }
 
     pub fn record_speed(&mut self, now: Duration, is_slow: bool) {
@@ -62,30 +86,48 @@ impl DelayHistory {
 
     pub fn clear_periods(&mut self) {
         self.periods.clear();
+        self.current = DelaySample::default();
         self.slow_since = None;
     }
 
-    /// `excess` is the leader's queueing less that of its fastest follower.
-    pub fn record_excess(&mut self, now: Duration, excess: Duration) {
-        self.excess = excess;
+    pub fn record_sample(&mut self, now: Duration, sample: DelaySample) {
+        self.current = sample;
         match self.periods.front_mut() {
-            Some((start, peak)) if now < *start + WINDOW_DURATION => *peak = excess.max(*peak),
+            Some((start, peak)) if now < *start + WINDOW_DURATION => {
+                peak.excess = peak.excess.max(sample.excess);
+                peak.round_trip_increase = peak.round_trip_increase.max(sample.round_trip_increase);
+            }
             _ => {
-                self.periods.push_front((now, excess));
+                self.periods.push_front((now, sample));
                 self.periods.truncate(MAX_PERIOD_COUNT);
             }
         }
     }
 
+    fn iter_past_peaks(&self) -> impl Iterator<Item = &DelaySample> {
+        (self.periods.iter().skip(IGNORED_PERIOD_COUNT)).map(|(_, peak)| peak)
+    }
+
+    /// Returns whether the round trip has increased by more than any standing queue so far explains.
+    fn is_path_longer(&self) -> bool {
+        let past_increase = (self.iter_past_peaks().map(|peak| peak.round_trip_increase))
+            .chain(self.hold.as_ref().map(|hold| hold.predecessor_increase))
+            .fold(MAX_LASTING_EXCESS, Duration::max);
+        self.current.round_trip_increase > past_increase * INCREASE_MULTIPLIER
+    }
+
     /// Returns whether the load explains the current excess. Outside a hold, it explains none above
-    /// `max_excess`, and any other while the leadership has no past.
+    /// `max_excess`, and any other while the leadership has no past. It never explains a longer path.
     pub fn is_load(&self, now: Duration, max_excess: Duration) -> bool {
-        let past_periods = self.periods.iter().skip(IGNORED_PERIOD_COUNT);
-        let past_peak = past_periods.map(|(_, peak)| *peak).max();
-        let may_last = now < self.allows_lasting_peaks_until && self.excess <= MAX_LASTING_EXCESS;
+        if self.is_path_longer() {
+            return false;
+        }
+        let excess = self.current.excess;
+        let past_peak = self.iter_past_peaks().map(|peak| peak.excess).max();
+        let may_last = now < self.allows_lasting_peaks_until && excess <= MAX_LASTING_EXCESS;
         self.hold.is_some()
-            || self.excess <= max_excess
-                && past_peak.is_none_or(|peak| self.excess <= peak * PEAK_MULTIPLIER)
+            || excess <= max_excess
+                && past_peak.is_none_or(|peak| excess <= peak * PEAK_MULTIPLIER)
                 && (self.slow_since).is_none_or(|since| may_last || now < since + MAX_PEAK_DURATION)
     }
 }

@@ -148,7 +148,8 @@ impl ClusterMonitor {
     pub fn handle_succession(&mut self, now: Duration, successor_index: usize) {
         self.succession = Some((successor_index, now + self.get_election_duration() * 2));
         self.handover.record_handover(now);
-        self.placement.record_transfer(now, &self.list_candidates());
+        self.placement
+            .record_transfer(now, self.node_index, &self.list_candidates());
     }
 
     /// The next `poll_action` serves the request or drops it. `Shutdown` is permanent.
@@ -187,6 +188,10 @@ impl ClusterMonitor {
             false => link.map(|(_, round_trip)| round_trip),
         };
         self.placement_report.quorum_round_trip_us = round_trip.map_or(0, convert_to_us);
+        let increase = (round_trip.filter(|_| local.is_leader))
+            .zip(self.compute_quorum_round_trip(local, PeerMonitor::get_recent_min_round_trip))
+            .map(|(base, recent)| recent.saturating_sub(base));
+        self.placement_report.round_trip_increase_us = increase.map_or(0, convert_to_us);
         self.lowest_delay = self.lowest_delay.into_iter().chain(self.delay).min();
         self.quorum_round_trip = self
             .compute_quorum_round_trip(local, PeerMonitor::get_min_round_trip)
@@ -284,6 +289,7 @@ impl ClusterMonitor {
                     .map_or(Duration::ZERO, PeerMonitor::get_min_round_trip);
                 candidate.client_delay = self.client_delays.get_delay(index);
                 candidate.queueing = candidate.queueing.saturating_sub(round_trip);
+                candidate.round_trip_increase = convert_from_us(report.round_trip_increase_us);
                 candidate.distance = round_trip * 2
                     + convert_from_us(signing_delay_us.unwrap_or(0))
                     + convert_from_us(max_preference_us? - report.preference_us);

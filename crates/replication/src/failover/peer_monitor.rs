@@ -105,6 +105,12 @@ impl PeerMonitor {
         self.min_round_trip
     }
 
+    /// Of the last fifth of a window, which is as long as an outlier must last.
+    pub fn get_recent_min_round_trip(&self) -> Duration {
+        let recent = self.round_trips.iter().rev().take(WINDOW_SIZE / 5);
+        recent.min().unwrap_or_default()
+    }
+
     pub fn get_base_round_trip(&self) -> Duration {
         self.base_round_trip
     }

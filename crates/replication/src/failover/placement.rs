@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use super::client_delays::ClientDelay;
-use super::delay_history::DelayHistory;
+use super::delay_history::{DelayHistory, DelaySample};
 use super::outlier::{OUTLIER_MARGIN, OutlierFilter, is_outlier};
 use super::sample_window::WINDOW_DURATION;
 
@@ -27,6 +27,8 @@ pub(super) struct Candidate {
     pub distance: Duration,
     /// Of one commit.
     pub queueing: Duration,
+    /// The part of a leader's `queueing` that every recent round trip had: a longer path or a standing queue.
+    pub round_trip_increase: Duration,
 }
 
 impl Candidate {
@@ -84,9 +86,16 @@ pub(super) struct Leadership {
 
 impl Placement {
     /// Each replica calls it at a transfer, since one that takes too long ends in an election.
-    pub fn record_transfer(&mut self, now: Duration, candidates: &[Candidate]) {
+    pub fn record_transfer(&mut self, now: Duration, own_index: usize, candidates: &[Candidate]) {
         if (candidates.iter()).any(|candidate| candidate.queueing > OUTLIER_MARGIN) {
             self.history.start_hold(now);
+            self.record_predecessor(own_index, candidates);
+        }
+    }
+
+    fn record_predecessor(&mut self, own_index: usize, candidates: &[Candidate]) {
+        for other in (candidates.iter()).filter(|candidate| candidate.index != own_index) {
+            (self.history).record_predecessor_increase(other.round_trip_increase);
         }
     }
 
@@ -103,6 +112,8 @@ impl Placement {
         (self.outlier).record_delay(now, own.map(|own| own.queueing), &others);
         let is_slow = self.outlier.is_slow(now);
         self.history.record_speed(now, is_slow);
+        // The predecessor's last heartbeats may arrive after the transfer's notice.
+        self.record_predecessor(own_index, candidates);
         if leadership.is_none() {
             self.history.clear_periods();
         }
@@ -111,7 +122,11 @@ impl Placement {
             (self.misplaced_since, self.successor) = (None, None);
             return;
         };
-        (self.history).record_excess(now, own.queueing.saturating_sub(*fastest));
+        let sample = DelaySample {
+            excess: own.queueing.saturating_sub(*fastest),
+            round_trip_increase: own.round_trip_increase,
+        };
+        self.history.record_sample(now, sample);
         // Beyond the duration of an election, each commit loses more time than a transfer takes.
         let is_faulty = is_slow
             && now >= leadership.comparable_at

@@ -244,6 +244,14 @@ impl Cluster {
         }
     }
 
+    fn run_until_transfer(&mut self) {
+        let (initial_count, deadline) = (self.transfer_count, self.now + SECOND * 10);
+        while self.transfer_count == initial_count {
+            assert!(self.now < deadline, "no transfer within 10 s");
+            self.run_for(HEARTBEAT_INTERVAL);
+        }
+    }
+
     /// The winner's peers learn the vote from its heartbeats, so a rival has time to campaign too.
     fn elect_leader(&mut self, source_index: usize, index: usize) {
         let term = self.replicas[source_index].vote.ballot.term + 1;
@@ -307,6 +315,65 @@ fn leader_leaves_a_degraded_region_and_returns_once_it_is_stable() {
         assert_eq!(cluster.get_leader_region(), 2, "{added_ms:?}");
         cluster.run_for(SECOND * 3);
         assert_eq!(cluster.get_leader_region(), 1, "{added_ms:?}");
+    }
+}
+
+#[test]
+fn successor_of_a_slow_leader_leaves_a_degraded_region() {
+    for (replica_count, delay_ms) in [(3, 1200), (3, 2400), (5, 1200), (5, 2400)] {
+        let mut cluster = Cluster::new(replica_count, [90, 140, 60], 1);
+        cluster.run_for(SECOND * 12);
+        cluster.replicas[1].write_duration = MILLISECOND * 150;
+        cluster.run_until_transfer();
+        cluster.replicas[1].write_duration = Duration::ZERO;
+        cluster.run_for(MILLISECOND * delay_ms);
+        assert_eq!(cluster.transfer_count, 1);
+        let region = cluster.get_leader_region();
+        cluster.fault = Some((region, Some(200)));
+        for duration in [SECOND / 2, SECOND * 20] {
+            cluster.run_for(duration);
+            assert_ne!(
+                cluster.get_leader_region(),
+                region,
+                "{replica_count} replicas, {delay_ms} ms"
+            );
+        }
+        assert_eq!(cluster.compute_excess_ms(), 0);
+        assert!(cluster.transfer_count <= 3, "{}", cluster.transfer_count);
+    }
+}
+
+/// The load explains any excess that is shorter than an election while the leader has no past.
+#[test]
+fn leader_leaves_a_region_that_degrades_soon_after_its_arrival() {
+    let mut cluster = Cluster::new(5, [90, 140, 60], 0);
+    cluster.run_until_transfer();
+    cluster.run_for(SECOND * 3 / 2);
+    assert_eq!(cluster.get_leader_region(), 1);
+    cluster.fault = Some((1, Some(200)));
+    cluster.run_for(SECOND / 2);
+    assert_eq!(cluster.get_leader_region(), 2);
+}
+
+#[test]
+fn long_standing_queue_is_no_degraded_region() {
+    for round_trips_ms in [[0; 3], [90, 140, 60]] {
+        for (delays_ms, max_count) in [([200; 4], 2), ([60, 150, 400, 150], 3)] {
+            let mut cluster = Cluster::new(5, round_trips_ms, 1);
+            cluster.run_for(SECOND * 12);
+            for delay_ms in delays_ms.repeat(3) {
+                // A sudden gap in the heartbeats would start an election.
+                for _ in 0..300 {
+                    cluster.load_delay_ms = delay_ms.min(cluster.load_delay_ms + 10);
+                    cluster.run_for(HEARTBEAT_INTERVAL);
+                }
+            }
+            let count = cluster.transfer_count + cluster.candidates.len();
+            assert!(
+                count <= max_count,
+                "{round_trips_ms:?}, {delays_ms:?}: {count}"
+            );
+        }
     }
 }
 
