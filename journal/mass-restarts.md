@@ -21,7 +21,15 @@ In the second row, the first attempts start 0.5 s after the processes: up to 250
 
 ## The full topology on one machine
 
-There the limit is missed by far: 6.5 s before and over 10 s after, with compilers on all CPUs, and coordinators that took 0.8 to 1.7 s and 2 to 3 s to start in the two runs. So the pair shows no effect of the changes, in either direction. With 1,000 signers on 12 CPUs it was 7.9 and 6.8 s.
+There the limit is missed by far, and the changes show no effect. A first pair, 6.5 s before and over 10 s after with compilers on all CPUs, looked like a regression. Three further pairs did not repeat it.
+They ran the first fault of `mass-restart` for 16 s, with 2,500 signers on 32 CPUs, of which other programs took 5 to 10. Each program had its own lab, and the later one has other changes too.
+
+| program | added wait, ms | repeated dispatches |
+| --- | --- | --- |
+| before | 8,650; 9,630; 7,853 | 11,588; 25,911; 10,178 |
+| after | 8,479; 9,042; 8,455 | 8,936; 16,155; 10,423 |
+
+With 1,000 signers on 12 CPUs it was 7.9 and 6.8 s.
 A profile of that last run shows all CPUs busy from the restart on:
 
 - **Redialing costs as much as signing.** Each signer dials six coordinators five times a second, which took 3.8 cores, or 120 µs for a refused dial. It continues for each coordinator that has not started yet.
