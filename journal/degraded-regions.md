@@ -74,7 +74,8 @@ The table counts transfers in 36 s of virtual time, under a queue on all of the 
 | **It must also be twice the past and the predecessors' increase** | 2 | 3 | The leader leaves within 0.5 s. |
 | A follower in the leader's region must report the same increase | not built | | A region may have one gateway, and a congested uplink delays its neighbors too. |
 
-So a growing queue costs a transfer each time that it doubles. The drawn run was not repeated on real packets.
+The first version also moved the leader when all paths had become longer, which a test with Raft showed. So some follower's whole delay must be shorter too.
+A growing queue still costs a transfer each time that it doubles. The drawn run was not repeated on real packets.
 
 This does not remove the needless transfers at saturation and beside a backfill. There the same classification errs in the other direction: a load first shows under a leader whose past does not explain it, and only a transfer tells it from a slow disk or CPU.
 A longer hold or a longer required past would make those transfers rarer, and would keep a leader with a slow disk for longer. Neither was built.

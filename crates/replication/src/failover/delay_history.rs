@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::sample_window::WINDOW_DURATION;
+use crate::heartbeat::HEARTBEAT_INTERVAL;
 
 /// An excess of up to this multiple of the past peak is attributed to the load. Queueing delays
 /// multiply when a busy machine loses a small part of its CPU time.
@@ -30,6 +31,8 @@ const MAX_LASTING_EXCESS: Duration = Duration::from_millis(50);
 /// A standing queue explains up to this multiple of its past length. Each transfer for a longer one
 /// multiplies that limit, so a load causes few.
 const INCREASE_MULTIPLIER: u32 = 2;
+/// The heartbeats that a stall has held back are all late too, but arrive within less time.
+const MIN_INCREASE_DURATION: Duration = HEARTBEAT_INTERVAL.saturating_mul(10);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct DelaySample {
@@ -44,6 +47,7 @@ pub(super) struct DelayHistory {
     periods: VecDeque<(Duration, DelaySample)>,
     current: DelaySample,
     slow_since: Option<Duration>,
+    path_longer_since: Option<Duration>,
     /// Set after a slow leader's transfer.
     hold: Option<Hold>,
     allows_lasting_peaks_until: Duration,
@@ -88,10 +92,14 @@ impl DelayHistory {
         self.periods.clear();
         self.current = DelaySample::default();
         self.slow_since = None;
+        self.path_longer_since = None;
     }
 
-    pub fn record_sample(&mut self, now: Duration, sample: DelaySample) {
+    /// `is_follower_faster` compares whole delays, so it is false if all paths have become longer.
+    pub fn record_sample(&mut self, now: Duration, sample: DelaySample, is_follower_faster: bool) {
         self.current = sample;
+        self.path_longer_since = (is_follower_faster && self.is_path_longer())
+            .then(|| self.path_longer_since.unwrap_or(now));
         match self.periods.front_mut() {
             Some((start, peak)) if now < *start + WINDOW_DURATION => {
                 peak.excess = peak.excess.max(sample.excess);
@@ -119,7 +127,7 @@ impl DelayHistory {
     /// Returns whether the load explains the current excess. Outside a hold, it explains none above
     /// `max_excess`, and any other while the leadership has no past. It never explains a longer path.
     pub fn is_load(&self, now: Duration, max_excess: Duration) -> bool {
-        if self.is_path_longer() {
+        if (self.path_longer_since).is_some_and(|since| now >= since + MIN_INCREASE_DURATION) {
             return false;
         }
         let excess = self.current.excess;

@@ -276,6 +276,7 @@ impl ClusterMonitor {
                 index,
                 can_lead,
                 is_stable: true,
+                delay: delay?,
                 queueing: delay?,
                 ..Candidate::default()
             };

@@ -25,6 +25,8 @@ pub(super) struct Candidate {
     pub round_trip: Duration,
     /// Two round trips to its majority and one signing round, plus what the operator prefers others by.
     pub distance: Duration,
+    /// Of one commit: the round trip to its majority, and `queueing`.
+    pub delay: Duration,
     /// Of one commit.
     pub queueing: Duration,
     /// The part of a leader's `queueing` that every recent round trip had: a longer path or a standing queue.
@@ -126,7 +128,9 @@ impl Placement {
             excess: own.queueing.saturating_sub(*fastest),
             round_trip_increase: own.round_trip_increase,
         };
-        self.history.record_sample(now, sample);
+        let is_follower_faster =
+            (candidates.iter()).any(|other| other.delay + OUTLIER_MARGIN * 2 < own.delay);
+        self.history.record_sample(now, sample, is_follower_faster);
         // Beyond the duration of an election, each commit loses more time than a transfer takes.
         let is_faulty = is_slow
             && now >= leadership.comparable_at
