@@ -175,7 +175,7 @@ async fn gateway_with_a_corrupted_value_segment_repairs_it_before_it_answers() {
         wait_until("the gateway lists its requests", list_requests).await?;
         let log = cluster.read_log(&name)?.split_off(log_offset);
         ensure!(
-            log.contains("recent requests are damaged") && log.contains("replaced a damaged value"),
+            log.contains("stored requests are damaged") && log.contains("replaced a damaged value"),
             "{name} has listed requests without a repair"
         );
         Ok(())
