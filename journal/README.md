@@ -71,6 +71,7 @@ One entry for each key decision, with its options, figures and failures.
 | [large-commands](large-commands.md) | Large commands in the log |
 | [large-payload-backlog](large-payload-backlog.md) | A backlog of large payloads |
 | [large-releases](large-releases.md) | Large releases and other groups |
+| [lasting-path-changes](lasting-path-changes.md) | Timeouts after a path has become longer for good |
 | [leader-batches](leader-batches.md) | Batches, classes and distances at the leader |
 | [leader-placement](leader-placement.md) | Placing the leader |
 | [leader-task](leader-task.md) | The leader's task |
