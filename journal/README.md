@@ -148,6 +148,7 @@ One entry for each key decision, with its options, figures and failures.
 | [upgrade](upgrade.md) | Upgrading a running 0.1.0 |
 | [value-log](value-log.md) | Requests leave the LSM tree |
 | [what-backfill-delays](what-backfill-delays.md) | What backfill delays |
+| [where-the-time-goes-after-tuning](where-the-time-goes-after-tuning.md) | Where the time goes after the second tuning |
 | [where-the-time-goes-with-batches](where-the-time-goes-with-batches.md) | Where the time goes with batches and classes |
 | [where-the-time-goes](where-the-time-goes.md) | Where the time goes at full size |
 | [witnesses](witnesses.md) | Signers and coordinators witness the log |
