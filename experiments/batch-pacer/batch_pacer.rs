@@ -1,7 +1,7 @@
 //! Spreads the items of large batches over time while other groups have traffic.
 //!
 //! Unpaced, a batch is committed in a fraction of a second, and its group's members then work through
-//! a standing queue. Both delay the requests of other groups (`journal/large-releases.md`).
+//! a standing queue. Both delay the requests of other groups (`journal/decisions/large-releases.md`).
 
 use std::{collections::HashMap, num::NonZeroU32, sync::Mutex, time::Duration};
 

@@ -1,4 +1,4 @@
-//! Spaces batches out under heavy load (`journal/gateway-cpu.md`).
+//! Spaces batches out under heavy load (`journal/decisions/gateway-cpu.md`).
 //!
 //! A commit costs about 1 ms of CPU and three fsyncs whatever its size, and a forwarded batch
 //! several wake-ups. The interval between batches follows the rate at which commands are

@@ -1,4 +1,4 @@
-//! Runs each connection, with its HTTP/2 streams, on one thread (`journal/gateway-cpu.md`).
+//! Runs each connection, with its HTTP/2 streams, on one thread (`journal/decisions/gateway-cpu.md`).
 //!
 //! On a work-stealing runtime the streams of a connection contend for its lock, wake other
 //! threads, and free memory that another thread allocated.

@@ -1,6 +1,6 @@
 //! Spends spare capacity on further signing sets, so that one straggler costs no second round trip.
 //!
-//! `journal/covering-sets.md` compares this with predicting the stragglers.
+//! `journal/decisions/covering-sets.md` compares this with predicting the stragglers.
 
 use std::time::Duration;
 

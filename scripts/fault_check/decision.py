@@ -8,7 +8,7 @@ from pathlib import Path
 import layout
 from falsification import check_falsified_record
 
-SCRIPTS_DIRECTORY = layout.PACKAGE_DIRECTORY.parent
+SCRIPTS_DIRECTORY = layout.PACKAGE_DIRECTORY.parent / "check"
 
 
 def run_checker(title: str, *arguments: object) -> bool:

@@ -20,7 +20,7 @@ import falsification
 import layout
 
 SCENARIO = layout.PACKAGE_DIRECTORY / "scenario.toml"
-SCRIPTS_DIRECTORY = layout.PACKAGE_DIRECTORY.parent
+SCRIPTS_DIRECTORY = layout.PACKAGE_DIRECTORY.parent / "check"
 BEGIN_DELAY_S = 2
 LATE_START_DELAY_S = 2
 LEADER_PAUSE_S = 4

@@ -2,7 +2,7 @@
 //!
 //! No call that starts after a committed revocation gets data. The local token table may lag, so it
 //! is only a filter. A response leaves after a read barrier that began after the call, or after the
-//! commit of the call's own `Authorized` command (`journal/token-lease.md`).
+//! commit of the call's own `Authorized` command (`journal/decisions/token-lease.md`).
 
 use std::sync::Arc;
 

@@ -1,7 +1,7 @@
 //! Read barriers. Every response that depends on the replicated state waits for one here.
 //!
 //! The log serves concurrent barriers with one round. Calls must not queue for a lock here: each
-//! would then wait for its predecessor's thread to be scheduled (`journal/overload.md`).
+//! would then wait for its predecessor's thread to be scheduled (`journal/decisions/overload.md`).
 
 use std::{
     sync::{Arc, Mutex, MutexGuard},

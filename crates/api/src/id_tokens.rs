@@ -1,7 +1,7 @@
 //! Resolves a CI job's ID token to the record of its trusted publisher.
 //!
 //! From there on the call is like one with a bearer token of that record: the same scope, budgets
-//! and revocation apply (`journal/trusted-publishers.md`).
+//! and revocation apply (`journal/decisions/trusted-publishers.md`).
 
 use std::{
     cmp::Reverse,

@@ -1,7 +1,7 @@
 //! Runs jobs in equal turns for each token, on a bounded number of blocking threads.
 //!
 //! A worker takes the next job itself. A semaphore would assign the free permit to a waiting call,
-//! and nothing would run until that call's busy thread polled it (`journal/overload.md`).
+//! and nothing would run until that call's busy thread polled it (`journal/decisions/overload.md`).
 
 use std::{
     collections::{BTreeMap, HashMap},

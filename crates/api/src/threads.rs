@@ -1,4 +1,4 @@
-//! The API's threads, each with a runtime of its own (`journal/gateway-threads.md`).
+//! The API's threads, each with a runtime of its own (`journal/decisions/gateway-threads.md`).
 //!
 //! A connection and its calls stay on one of them. On a work-stealing runtime the streams of a
 //! connection wake other threads and contend for its lock, which doubles the CPU time of a call.

@@ -1,4 +1,4 @@
-//! The heap of a program that can run any role (`journal/gateway-capacity.md`).
+//! The heap of a program that can run any role (`journal/decisions/gateway-capacity.md`).
 //!
 //! Gateways and coordinators free most blocks on another thread than the one that allocated them,
 //! which is slow with glibc. mimalloc is faster there, but adds 9 MB to an idle signer.

@@ -85,13 +85,13 @@ pub struct SchedulingConfig {
 #[serde(rename_all = "snake_case")]
 pub enum ExtraSets {
     /// A second attempt starts only after a failure or a timeout. This takes the least CPU time,
-    /// but each distant straggler costs a second round trip (journal/covering-sets.md). Use it where
+    /// but each distant straggler costs a second round trip (journal/decisions/covering-sets.md). Use it where
     /// the signers' CPU time matters more than the tail.
     Never,
     /// An extra set starts if the expected delay that it avoids exceeds the queueing that it adds.
     Adaptive,
     /// Extra sets omit every member, whatever the risk and the queueing. This hides rare stalls too, but
-    /// takes three sets for 10 of 15 (journal/covering-sets.md). Use it with dedicated signer machines.
+    /// takes three sets for 10 of 15 (journal/decisions/covering-sets.md). Use it with dedicated signer machines.
     Always,
 }
 

@@ -1,6 +1,6 @@
 //! Starts further signing sets where a stall is likely enough, so that it costs no second round trip.
 //!
-//! `journal/covering-by-risk.md` compares this with covering every distant member.
+//! `journal/decisions/covering-by-risk.md` compares this with covering every distant member.
 
 use std::time::Duration;
 

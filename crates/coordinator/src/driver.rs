@@ -270,7 +270,7 @@ impl<H: Hooks<Coordinator>> Driver<H> {
     }
 
     /// Sends the packages of one request in one message. Hints trade bytes for the signer's CPU time,
-    /// so a link that has not written its earlier frames gets few (journal/hints.md).
+    /// so a link that has not written its earlier frames gets few (journal/decisions/hints.md).
     fn send_to_signer(&self, messages: &[(PublicKey, Rc<EncodedMessage<CoordinatorToSigner>>)]) {
         let is_drained = (self.links.get_link(&messages[0].0)).is_none_or(Link::is_drained);
         for chunk in messages.chunk_by(|first, second| {

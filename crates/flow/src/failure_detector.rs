@@ -1,4 +1,4 @@
-//! Decides from a peer's heartbeats whether it has failed (`journal/failure-detection.md`).
+//! Decides from a peer's heartbeats whether it has failed (`journal/decisions/failure-detection.md`).
 
 use std::{
     ops::{RangeInclusive, Sub},

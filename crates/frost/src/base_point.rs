@@ -16,7 +16,7 @@ pub(crate) fn multiply_base_point(scalars: &[Scalar]) -> Vec<[u8; 32]> {
 }
 
 /// s2n-bignum's formally verified assembly, which takes half the time of curve25519-dalek
-/// (journal/nonce-commitments.md). AWS-LC and `graviola` sign with it, but neither exports it.
+/// (journal/decisions/nonce-commitments.md). AWS-LC and `graviola` sign with it, but neither exports it.
 #[cfg(target_arch = "x86_64")]
 mod s2n_bignum {
     #![allow(unsafe_code)]

@@ -10,7 +10,7 @@ use crate::context::Context;
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// Other commits wait while a deletion is applied, so deletions are small, and their rate is below what
-/// the store can apply (journal/time-in-the-log.md). A request in a segment costs a twentieth of this kind.
+/// the store can apply (journal/decisions/time-in-the-log.md). A request in a segment costs a twentieth of this kind.
 const INDEXED_PRUNE_BATCH_SIZE: u64 = 128;
 const PRUNE_INTERVAL: Duration = Duration::from_millis(3);
 /// Deletions that are proposed and not applied. With commits of 140 ms, that is 85,000 requests each second.

@@ -2,7 +2,7 @@
 //!
 //! The whole delay is applied to the bytes that the node writes. For a node whose links are all
 //! delayed, that is indistinguishable from half the delay in each direction, and it costs one
-//! timer wake-up per exchange where the symmetric form costs two (journal/lab-measurement.md).
+//! timer wake-up per exchange where the symmetric form costs two (journal/decisions/lab-measurement.md).
 
 use std::{
     collections::VecDeque,

@@ -3,7 +3,7 @@
 //! The registry signs one *part* for each signer, its extract, and one for everybody else, the
 //! whole manifest. A part is a small *header* (serial, gateways, coordinators) and its *content*
 //! (requesters, signers, groups), hashed separately: a node whose content is unchanged needs only
-//! the header. See `journal/manifest-delivery.md`.
+//! the header. See `journal/decisions/manifest-delivery.md`.
 //!
 //! The content has two digests, and a set of [`Signatures`] covers one of them: see [`DigestScheme`].
 

@@ -1,4 +1,4 @@
-//! Decides when the next batch of proposals starts (`journal/commit-batching.md`).
+//! Decides when the next batch of proposals starts (`journal/decisions/commit-batching.md`).
 //!
 //! A commit costs each replica five wake-ups and an fdatasync, whatever it holds. That cost is local,
 //! so no pause includes a round trip between distant replicas.

@@ -82,7 +82,7 @@ pub struct ReplicaSettings {
     /// A peer that sends no heartbeat for this long, plus its round trip, counts as failed.
     pub min_failure_timeout: Duration,
     /// The failure timeout grows up to this value while a peer's heartbeats are irregular. Setting
-    /// both alike fixes it, which suits only dedicated machines (`journal/failure-detection.md`).
+    /// both alike fixes it, which suits only dedicated machines (`journal/decisions/failure-detection.md`).
     /// On a link whose round trip does not fit into this range, the limit is two round trips.
     pub max_failure_timeout: Duration,
     /// Raft's own timer starts a pre-vote after 1.42 to 2 times this long without contact from the

@@ -1,4 +1,4 @@
-//! Batches concurrent proposals into log entries (`journal/commit-batching.md`).
+//! Batches concurrent proposals into log entries (`journal/decisions/commit-batching.md`).
 
 use std::pin::pin;
 use std::sync::Arc;

@@ -49,7 +49,7 @@ pub struct Config {
 }
 
 /// With half of these, the members of a 10-of-15 group start 500 packages at once. So a release needs
-/// no round trip for commitments while half of the coordinators are away (`journal/release-timeline.md`).
+/// no round trip for commitments while half of the coordinators are away (`journal/decisions/release-timeline.md`).
 const DEFAULT_TOTAL_POOL_SIZE: usize = 768;
 const MIN_DEFAULT_POOL_SIZE: usize = 128;
 /// Each coordinator holds a pool of every signer, which this bounds where there are few of them.

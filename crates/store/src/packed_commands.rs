@@ -1,4 +1,4 @@
-//! Several commands as one compressed command of the log (`journal/backfill-at-the-gateway.md`).
+//! Several commands as one compressed command of the log (`journal/decisions/backfill-at-the-gateway.md`).
 //!
 //! The commands of a batch repeat their token, group, requester key and payload type. A packed command
 //! is `PACKED_TAG`, the length of its content as a little-endian `u32`, and an LZ4 block of the

@@ -3,7 +3,7 @@
 //! A proposer measures each tick on its monotonic clock, from the moment at which it saw the value
 //! that the tick expects. So the intervals of the applied ticks never overlap, and the running time
 //! is never faster than real time. An event is marked with the value *after* the next tick, since
-//! that tick's interval may precede the event (journal/time-in-the-log.md).
+//! that tick's interval may precede the event (journal/decisions/time-in-the-log.md).
 
 use std::{io, sync::Arc};
 

@@ -36,7 +36,7 @@ const BACKFILL_QUEUE_ROUND_COUNT: usize = 256;
 const MIN_RATE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Limits the pending backfill to what keeps the signer busy. More would only fill its memory and the
-/// link. See `journal/signer-memory.md`.
+/// link. See `journal/decisions/signer-memory.md`.
 #[derive(Debug, Default)]
 struct BackfillWindow {
     interval_start: Duration,

@@ -1,5 +1,5 @@
 //! Steady load while the distant signers' links lose segments. The figures are in
-//! `journal/lossy-links.md`.
+//! `journal/decisions/lossy-links.md`.
 
 use std::{collections::HashMap, ops::Range, time::Duration};
 

@@ -1,4 +1,4 @@
-//! Signers that share too few CPUs. The figures are in `journal/retry-feedback.md`.
+//! Signers that share too few CPUs. The figures are in `journal/decisions/retry-feedback.md`.
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! A virtual-time model of the reference wave around the real state machine.
 //!
 //! It has no gateway commits and no shared CPU, and a ban takes effect at once. The results are in
-//! `journal/coordinator-stragglers.md`.
+//! `journal/decisions/coordinator-stragglers.md`.
 
 use std::time::Duration;
 

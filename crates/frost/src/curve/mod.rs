@@ -145,7 +145,7 @@ pub fn get_backend() -> Backend {
     *BACKEND.get_or_init(|| {
         #[cfg(target_arch = "x86_64")]
         if !is_portable_forced() {
-            // The switch gains nothing, and is off because AVX2 is slower (journal/batch-arithmetic.md).
+            // The switch gains nothing, and is off because AVX2 is slower (journal/decisions/batch-arithmetic.md).
             // Turn it on to test or measure the backend of other processors.
             if let Some(cpu) =
                 Avx512::detect().filter(|_| !is_switch_on("FROSTPROOF_DISABLE_AVX512"))
@@ -163,7 +163,7 @@ pub fn get_backend() -> Backend {
 /// Returns whether `FROSTPROOF_PORTABLE_ARITHMETIC` is `1`, which selects the dalek libraries.
 ///
 /// The switch gains audited arithmetic, and is off by default because it multiplies the CPU time of
-/// a signature (journal/batch-arithmetic.md). Turn it on if policy requires audited code, or to rule
+/// a signature (journal/decisions/batch-arithmetic.md). Turn it on if policy requires audited code, or to rule
 /// out a vector backend as the cause of a fault.
 #[cfg(target_arch = "x86_64")]
 pub fn is_portable_forced() -> bool {

@@ -1,4 +1,4 @@
-//! The check that keeps a fault from convicting an honest member (P3, journal/self-check.md).
+//! The check that keeps a fault from convicting an honest member (P3, journal/decisions/self-check.md).
 //!
 //! It checks each public scalar of a share against its own inputs, so that a corrupt one cannot
 //! satisfy both sides of the share equation.

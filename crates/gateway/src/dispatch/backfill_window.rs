@@ -1,4 +1,4 @@
-//! How much backfill the cluster may have in flight (`journal/backfill-window.md`).
+//! How much backfill the cluster may have in flight (`journal/decisions/backfill-window.md`).
 //!
 //! As in LEDBAT (RFC 6817), the window grows while live requests see less queueing than a target, and
 //! shrinks while they see more. Their queueing delay is their latency less the least that their group

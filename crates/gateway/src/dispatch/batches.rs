@@ -19,7 +19,7 @@ use super::{
 use crate::context::Context;
 
 /// Single requests that are ready together go to one coordinator, up to this many, which then wakes
-/// each signer once for all of them (`journal/batching.md`). No batch of a release is split further.
+/// each signer once for all of them (`journal/decisions/batching.md`). No batch of a release is split further.
 pub(super) const SINGLE_RUN_SIZE: usize = 4 * TURN_SIZE;
 /// A batch ends with the request that reaches this size.
 const MAX_BATCH_BYTES: usize = 1 << 20;

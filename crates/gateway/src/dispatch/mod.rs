@@ -59,7 +59,7 @@ pub(crate) use self::{
 use crate::context::Context;
 
 /// The single requests in one turn of a group, whose members then wake once for all of them. A coordinator
-/// gets requests only while it has credit for a whole turn (`journal/overload.md`).
+/// gets requests only while it has credit for a whole turn (`journal/decisions/overload.md`).
 const TURN_SIZE: usize = 16;
 /// The most requests in one message, and about those in one turn of a release or of a group's backfill.
 const MAX_BATCH_SIZE: usize = 256;

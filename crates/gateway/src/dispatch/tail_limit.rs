@@ -1,7 +1,7 @@
 //! Lowers the backfill window's target while backfill lengthens the tail of the live latency.
 //!
 //! The window must react within round trips, in which only a median is reliable. How much tail goes with
-//! a given median depends on the machines, so this slower loop measures it (`journal/backfill-window.md`).
+//! a given median depends on the machines, so this slower loop measures it (`journal/decisions/backfill-window.md`).
 
 use std::{collections::VecDeque, time::Duration};
 

@@ -1,4 +1,4 @@
-//! Separate event channels for coordinators and signers (`journal/overload.md`).
+//! Separate event channels for coordinators and signers (`journal/decisions/overload.md`).
 //!
 //! In one full channel, a coordinator would deliver one result for every 2,500 header reports.
 

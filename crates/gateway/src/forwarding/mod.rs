@@ -1,7 +1,7 @@
 //! The leader reaches a coordinator or a signer that it lacks through a follower (P2, P4).
 //!
 //! A *route* replaces the peer's link. The follower passes on the leader's announcement, so the peer
-//! takes it for the leader and needs no knowledge of routes (`journal/forwarding.md`).
+//! takes it for the leader and needs no knowledge of routes (`journal/decisions/forwarding.md`).
 
 mod messages;
 mod relay;

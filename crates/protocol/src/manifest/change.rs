@@ -1,5 +1,5 @@
 //! The difference between two editions, or between two extracts. Files, the log and links all carry
-//! it, and a whole document is its difference from an empty one. See `journal/incremental-editions.md`.
+//! it, and a whole document is its difference from an empty one. See `journal/decisions/incremental-editions.md`.
 
 use std::{
     cell::LazyCell,

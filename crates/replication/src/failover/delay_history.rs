@@ -1,10 +1,10 @@
-//! Distinguishes a leader's fault from the peaks of its load (`journal/failure-detection.md`).
+//! Distinguishes a leader's fault from the peaks of its load (`journal/decisions/failure-detection.md`).
 //!
 //! A loaded leader does more work than its followers, so it is an outlier among them at times, as
 //! any successor would be. So its excess over their delay is also compared with its own past excess.
 //!
 //! A degraded region lengthens every round trip, which most loads do not. So that increase has a past
-//! of its own, and no peak or hold of another kind explains it (`journal/degraded-regions.md`).
+//! of its own, and no peak or hold of another kind explains it (`journal/decisions/degraded-regions.md`).
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -1,5 +1,5 @@
 //! Decides who leads: detects failed and slow replicas from their heartbeats, starts elections and
-//! hands the leadership over (`journal/failure-detection.md`).
+//! hands the leadership over (`journal/decisions/failure-detection.md`).
 //!
 //! Safety depends on none of this. Raft decides each election, and reads use ReadIndex.
 

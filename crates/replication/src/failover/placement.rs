@@ -1,4 +1,4 @@
-//! Finds the replica under which a request waits least (`journal/leader-placement.md`).
+//! Finds the replica under which a request waits least (`journal/decisions/leader-placement.md`).
 //!
 //! A request takes a round trip from its client to the leader, two commits, and one signing round.
 //! Each of these is *distance*, which stays with a replica. What a commit takes beyond that is

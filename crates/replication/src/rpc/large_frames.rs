@@ -1,7 +1,7 @@
 //! Copies large frames outside the thread that sends the heartbeats.
 //!
 //! The first write to a huge page can take 10 ms on a busy machine, so one copy of the largest command
-//! can outlast the failure timeout (`journal/large-request-caused-an-election.md`).
+//! can outlast the failure timeout (`journal/bugs/large-request-caused-an-election.md`).
 
 use std::io;
 use std::panic::resume_unwind;

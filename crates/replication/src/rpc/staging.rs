@@ -1,4 +1,4 @@
-//! Sends a large batch to a follower before it enters the log (`journal/large-commands.md`).
+//! Sends a large batch to a follower before it enters the log (`journal/decisions/large-commands.md`).
 //!
 //! Entries travel in log order, so every later entry would wait for the batch's transfer. The
 //! append instead names the staged copy. The follower restores the entry before Raft sees it, and a

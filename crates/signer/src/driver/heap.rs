@@ -1,5 +1,5 @@
-//! Tunes glibc's heap. See `journal/signer-regression.md`, `journal/manifest-delivery.md` and
-//! `journal/signer-batches.md`.
+//! Tunes glibc's heap. See `journal/decisions/signer-regression.md`, `journal/decisions/manifest-delivery.md` and
+//! `journal/decisions/signer-batches.md`.
 
 use std::{hint::black_box, time::Duration};
 

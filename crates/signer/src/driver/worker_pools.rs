@@ -1,7 +1,7 @@
 //! The threads of jobs: one pool for each traffic class, since no thread can raise its priority again.
 //!
 //! They start on demand and end when idle. Those of releases and backfill yield their core to single
-//! requests, also to those of other nodes on the machine. See `journal/signer-batches.md`.
+//! requests, also to those of other nodes on the machine. See `journal/decisions/signer-batches.md`.
 
 use std::{
     io,

@@ -1,7 +1,7 @@
 //! The older part of a coordinator's header window, of which memory holds only fingerprints (P6).
 //!
 //! A lookup needs no read: the fingerprints tell a repeated header from a conflicting one. Only the
-//! proof of a conflict and a resend read a block, in a job. See `journal/signer-memory.md`.
+//! proof of a conflict and a resend read a block, in a job. See `journal/decisions/signer-memory.md`.
 
 use std::{
     hash::{BuildHasher, RandomState},

@@ -11,7 +11,7 @@ pub(super) const SINGLE_QUANTUM_ROUND_COUNT: usize = 16;
 /// Enough for one check of all their group commitments, and short enough to spread over many cores.
 const RELEASE_QUANTUM_ROUND_COUNT: usize = 32;
 /// No live round waits for a worker's quantum of backfill, so it can be longer. Twice as many would save 8%
-/// of the CPU time, and take 6 MB more (`journal/signer-memory.md`).
+/// of the CPU time, and take 6 MB more (`journal/decisions/signer-memory.md`).
 const BACKFILL_QUANTUM_ROUND_COUNT: usize = 64;
 /// The heap of each job's thread takes 1.4 MB, and this many sign 15,000 to 35,000 shares a second.
 pub const MAX_BACKFILL_JOB_COUNT: usize = 3;

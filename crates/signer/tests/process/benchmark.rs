@@ -1,4 +1,4 @@
-//! The cost of a round in one signer process. Linux only; `journal/signer-cpu.md` has the command.
+//! The cost of a round in one signer process. Linux only; `journal/decisions/signer-cpu.md` has the command.
 //!
 //! `FROSTPROOF_SIGNER_PROGRAMS` lists executables to compare, as in `PATH`. They take turns after
 //! each burst, so that a drifting host affects them alike.

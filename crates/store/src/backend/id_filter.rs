@@ -1,6 +1,6 @@
 //! A Bloom filter of the request ids in the index, so that `apply` accepts a new request without
 //! reading the index. Such a read visits each level, and waits while the index syncs its manifest,
-//! deletes tables or frees a memtable (journal/store-cpu.md).
+//! deletes tables or frees a memtable (journal/decisions/store-cpu.md).
 //!
 //! The filter is not stored. A thread fills it from a scan, and until then it excludes no id.
 

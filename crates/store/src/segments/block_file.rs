@@ -19,7 +19,7 @@ use sha2::{Digest, Sha256};
 const TAG: &[u8] = b"frostproof-segment-v1\n";
 const DESCRIPTOR_BYTES: usize = 40;
 const LENGTH_BYTES: usize = 4;
-/// Higher levels gain little on hashes and signatures (journal/segments.md).
+/// Higher levels gain little on hashes and signatures (journal/decisions/segments.md).
 const COMPRESSION_LEVEL: i32 = 1;
 
 /// What the replicated state records about a file.

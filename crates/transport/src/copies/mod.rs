@@ -3,7 +3,7 @@
 //! A datagram holds ciphertext and its offset in the stream, and the receiver takes each byte from the copy that
 //! arrives first. So TLS still sees one ordered stream, and TCP still delivers everything if no datagram arrives.
 //! Only bytes that TCP has accepted are copied, so its congestion control limits the datagrams too.
-//! See `journal/datagram-copies.md`.
+//! See `journal/decisions/datagram-copies.md`.
 
 mod inbox;
 mod loss;

@@ -1,4 +1,4 @@
-//! When a dialer starts its next round of attempts (`journal/dialing.md`).
+//! When a dialer starts its next round of attempts (`journal/decisions/dialing.md`).
 
 use std::{
     sync::{Arc, Mutex, MutexGuard},
@@ -18,7 +18,7 @@ const URGENT_BACKOFF: Duration = Duration::from_millis(250);
 /// With this many links to interchangeable peers, the node can still lose two.
 const SUFFICIENT_LINK_COUNT: usize = 3;
 /// A further link waits for up to this many further backoffs. The handshakes and nonce pools of a restarted
-/// listener then take a part of its peers' CPUs, and not all (`journal/zone-return.md`).
+/// listener then take a part of its peers' CPUs, and not all (`journal/decisions/zone-return.md`).
 const MAX_EXTRA_BACKOFF_FACTOR: f64 = 3.0;
 /// The links of hung peers stay up. So the extra backoff ends when no link has received a frame for this long.
 const MAX_SILENCE: Duration = Duration::from_secs(1);

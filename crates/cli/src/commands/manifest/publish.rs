@@ -35,7 +35,7 @@ pub struct SignArguments {
     key_file: PathBuf,
     /// Sign an incremental edition faster with many groups; a node of release 0.3.0 then cannot load it
     // Off by default, since no gateway knows the release of a node that is offline, and that node
-    // would miss the edition's revocations. See `journal/incremental-editions.md`.
+    // would miss the edition's revocations. See `journal/decisions/incremental-editions.md`.
     #[arg(long)]
     upgraded_nodes_only: bool,
 }

@@ -1,6 +1,6 @@
 //! Variable-time curve arithmetic in eight vector lanes. No secret may reach this module.
 //!
-//! journal/arithmetic.md and journal/batch-arithmetic.md give the layouts that were considered and
+//! journal/decisions/arithmetic.md and journal/decisions/batch-arithmetic.md give the layouts that were considered and
 //! the gain of each part.
 
 mod buckets;

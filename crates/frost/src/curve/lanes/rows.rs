@@ -1,7 +1,7 @@
 //! Buffers of addends. A thread keeps a few small ones, since a lone round needs them three times.
 //!
 //! A signer mostly runs with cold caches, where each large allocation costs about 2 µs, and each
-//! buffer that it touches for the first time costs more (journal/batch-arithmetic.md).
+//! buffer that it touches for the first time costs more (journal/decisions/batch-arithmetic.md).
 
 use std::cell::RefCell;
 use std::mem;

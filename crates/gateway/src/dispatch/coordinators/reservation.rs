@@ -1,5 +1,5 @@
 //! Gives each class its own coordinators, and so its own links to the signers. Bytes in a socket's
-//! buffer cannot be overtaken (`journal/what-backfill-delays.md`).
+//! buffer cannot be overtaken (`journal/decisions/what-backfill-delays.md`).
 
 use std::time::Duration;
 

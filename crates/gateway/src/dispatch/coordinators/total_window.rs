@@ -1,7 +1,7 @@
 //! Limits the requests in flight over all coordinators.
 //!
 //! Coordinators share the signers, so none of them can tell how much the cluster should hold. More
-//! than this would only queue at the signers, where timeouts repeat the work (`journal/overload.md`).
+//! than this would only queue at the signers, where timeouts repeat the work (`journal/decisions/overload.md`).
 
 use std::time::Duration;
 
