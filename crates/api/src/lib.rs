@@ -1,10 +1,19 @@
 //! The HTTP API of a gateway: authentication, validation, admission control and look-ups.
 //!
 //! Every gateway answers every call. It proposes commands to the replicated log and reads its own
-//! applied state. This crate does not dispatch requests, and never depends on the gateway crate.
+//! applied state. This crate may depend on `store`, `replication` and the library crates, and never
+//! on a role. It does not dispatch requests.
 //!
-//! `server` accepts connections, and `routes` has the handlers. Each of the other modules is a part
-//! that owns its state, and imports neither of those two. `routes/parts.rs` constructs the parts.
+//! - `server` accepts connections. `routes` has the route table, from which the OpenAPI document is
+//!   generated, and one file of handlers for each resource.
+//! - `acceptance` is the state machine that admits new requests and orders their proposals.
+//! - `authentication` and `id_tokens` identify the caller. `barrier` makes a read linearizable, and
+//!   `outcomes` lets a call wait for its result.
+//! - `request_body`, `request_view` and `problem` are the JSON of requests, results and errors.
+//! - `body`, `call_memory` and `connection_monitor` bound what a client can occupy.
+//!
+//! Each part owns its state, and imports neither `server` nor `routes`. `routes/parts.rs`
+//! constructs the parts.
 
 pub mod acceptance;
 mod acceptance_driver;

@@ -1,7 +1,12 @@
-//! The offline checker: verifies bundles and a group's history against a manifest, and explains what they prove.
+//! The offline checker, `frostproof-check`: verifies bundles and a group's history against a
+//! manifest, and explains what they prove.
 //!
-//! The evidence crate decides guilt. This crate adds the checks of the manifest entries that a
-//! verdict relies on. It depends on no role and opens no socket.
+//! The evidence crate decides guilt, and `checker` adds the checks of the manifest entries that a
+//! verdict relies on. `history` checks the members' lists of signed statements, `explanation` and
+//! `report` write the result, and `command` is the command line.
+//!
+//! This crate depends on `evidence`, `formats`, `protocol` and `provision`, never on a role or on
+//! `frost`. It opens no socket.
 
 mod checker;
 mod command;

@@ -1,6 +1,13 @@
 //! The `frostproof` command, and the development clusters that it shares with the lab.
 //!
-//! This crate owns argument parsing and terminal output. It may depend on every crate but the lab.
+//! This crate owns argument parsing and terminal output. It may depend on every crate but `lab`,
+//! `peers` and `fuzzing`. Each subcommand has a file, and a variant in the `Command` enum of its
+//! directory or of this file.
+//!
+//! - `client_commands` call the HTTP API through the client crate, or verify its results.
+//! - `commands` create keys, build and approve manifests, read audit logs and run the nodes.
+//! - `cluster` lays out and supervises the processes of `frostproof dev`.
+//! - `bin` has the signing programs that git and rpm call in place of `ssh-keygen` and `gpg`.
 
 // Replaces `println!` and its siblings, which panic if a write fails.
 #[macro_use]

@@ -1,8 +1,14 @@
 //! An asynchronous client for the gateways' HTTP API.
 //!
 //! Each call fails over from a silent gateway, retries with the same idempotency key, and honors
-//! `Retry-After`. The signing calls return only signatures that verify under the group key.
-//! This crate depends on the protocol and formats crates, never on a role.
+//! `Retry-After`. The signing calls return only signatures that verify under the group key. This
+//! crate depends on `protocol`, `formats` and `frost`, never on a role or the store.
+//!
+//! - `http` sends one call, and `failover` decides which gateway gets it.
+//! - `signing`, `batch` and `pipeline` sign one statement, a batch and a sequence of any length.
+//! - `lookups`, `events`, `manifest`, `publishers`, `retention` and `history` have the other calls,
+//!   and `responses` the bodies that they return.
+//! - `job_identity` obtains and renews a CI job's ID token.
 //!
 //! ```no_run
 //! # async fn sign_release() -> Result<(), Box<dyn std::error::Error>> {

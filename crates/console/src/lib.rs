@@ -1,4 +1,4 @@
-//! The read-only web console: static files that are embedded in the binary.
+//! The read-only web console: the files in `static/`, which are embedded in the binary.
 //!
 //! The page reads everything from the HTTP API with the operator's token, so these routes need no
 //! authentication and no state. This crate depends on no other crate of the workspace.

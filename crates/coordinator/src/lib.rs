@@ -1,8 +1,15 @@
 //! The coordinator role: it selects members, runs signing attempts and reports invalid shares.
 //!
-//! [`Coordinator`] is a synchronous state machine, and [`run`] drives it over real links. All state
-//! is in memory, and no other role trusts it. This crate depends on the library crates and on no
-//! other role. `docs/internals/scheduling.md` describes the scheduling rules.
+//! Its requests are only in memory, and no other role trusts it. This crate may depend on the
+//! library crates, and on no other role. `docs/internals/scheduling.md` describes the rules.
+//!
+//! - `machine` is the synchronous state machine, [`Coordinator`], and `driver` ([`run`]) connects
+//!   it to links, timers and threads. The curve arithmetic runs as a `job` on any thread.
+//! - `requests` queues what the gateway leader dispatches, and `attempts` holds the rounds in
+//!   flight.
+//! - `signers` has each signer's link, commitments, latency and demotion. From those, `selection`
+//!   chooses a signing set, and `covering` adds further sets where a stall is likely.
+//! - `blame` finds the invalid shares of a failed round, and reports them to the leader.
 
 mod attempts;
 mod blame;

@@ -1,6 +1,7 @@
 //! A trusted dealer for development and tests. Whoever knows the seed knows every secret key.
 //!
-//! Only `frostproof dev`, the lab and tests use this crate. No role and no checker may depend on it.
+//! Only `frostproof dev`, the lab and tests use this crate. No role and no checker may depend on
+//! it, except in test fixtures. It depends on `protocol` and `provision`.
 
 use anyhow::{Context, Result, ensure};
 use curve25519_dalek::{EdwardsPoint, Scalar};

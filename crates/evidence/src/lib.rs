@@ -1,5 +1,7 @@
-//! Decides whether evidence holds: the share judge (B1), accusations, exclusion bundles and
-//! equivocation proofs. `docs/evidence.md` is the specification.
+//! Decides whether evidence holds. `docs/evidence.md` is the specification.
+//!
+//! `judge` decides whether a member signed an invalid share (B1), `exclusion` verifies accusations
+//! and their bundles, `header` verifies equivocation proofs, and `bundle_file` is the JSON form.
 //!
 //! Only this crate constructs the `Proven*` types. It does no I/O, and depends on the protocol
 //! crate and `frost-ed25519`, never on the tuned signing code (B3).

@@ -1,6 +1,8 @@
-//! Flow control that the gateway, the coordinator and the signer share.
+//! Flow control that the roles, replication and the transport share: the fair queue, the circuit
+//! breaker, the failure detector, the latency estimator and timers, one module each.
 //!
-//! Nothing here performs I/O or reads a clock, and the crate depends on no other of the workspace.
+//! `timing` has the inputs from which timeouts are derived. Nothing here performs I/O or reads a
+//! clock, and the crate depends on no other of the workspace.
 
 mod circuit_breaker;
 mod cost;

@@ -1,6 +1,11 @@
 //! Signature formats: a typed statement becomes message bytes, and a signature becomes a file.
 //!
-//! This crate depends only on `protocol`. It opens no file: callers pass readers.
+//! Each format has a module: `dsse` (with `in_toto` and `sigstore`), `sshsig`, `openpgp` and
+//! `minisign`. `statement`, `signature_file` and `public_key` select among them, and `summary`
+//! extracts the names and digests that policies, audit records and searches use.
+//!
+//! This crate depends only on `protocol`, which defines `Statement` and `Format`. It opens no file:
+//! callers pass readers.
 
 mod armor;
 mod content;

@@ -1,9 +1,12 @@
 //! FROST(Ed25519, SHA-512) of RFC 9591, tuned for CPU per signature.
 //!
-//! This crate owns the signing path: nonces, rounds, shares, aggregation and strict Ed25519
-//! verification. It does no I/O and depends on no other crate of the workspace, so points, scalars
-//! and identifiers cross its API as byte arrays. It never decides guilt: the evidence crate does
-//! that with the reference library.
+//! This crate owns the signing path. It does no I/O and depends on no other crate of the workspace,
+//! so points, scalars and identifiers cross its API as byte arrays. It never decides guilt: the
+//! evidence crate does that with the reference library.
+//!
+//! - `nonce` and `commitment` are FROST's first round. `round` computes, checks and aggregates
+//!   shares, and `signature` is strict Ed25519 verification.
+//! - `curve` has the arithmetic, portable and in vector lanes, and `simd` the vector instructions.
 //!
 //! Each operation takes a batch of any groups, and returns one result per input. No result depends
 //! on the other inputs of its batch.

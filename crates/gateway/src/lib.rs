@@ -1,7 +1,20 @@
 //! The gateway role: dispatch to coordinators, blame, and the process that hosts the replica, the
 //! store and the HTTP API.
 //!
-//! [`Gateway`] is the synchronous state machine; [`run`] is its driver.
+//! This crate may depend on `api`, `console`, `store`, `replication` and the library crates, and on
+//! no other role. Only `driver` ([`run`]) has the sockets, files and clocks; it also runs backups
+//! and restores. `config` has the settings.
+//!
+//! [`Gateway`] is the synchronous state machine, which decides for the leader. Its main parts are:
+//!
+//! - `dispatch` sends pending requests to coordinators, retries or refuses them, and verifies their
+//!   signatures. `docs/internals/dispatch.md` describes it.
+//! - `blame` turns invalid shares into exclusions, and equivocation into bans.
+//! - `forwarding` reaches a peer through a follower, and `handover` asks for a leadership transfer.
+//! - `timekeeper` advances the running time and applies retention.
+//!
+//! The driver also runs `editions`, which decides which manifest is proposed and run, and
+//! `witnesses`, which detects a rollback of the gateways' disks.
 
 mod announcements;
 mod archive_config;

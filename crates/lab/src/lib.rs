@@ -2,6 +2,12 @@
 //!
 //! It executes itself for each node. All malicious behavior lives here, in hooks, so that the
 //! production binary has none. This crate may depend on every other, and none depends on it.
+//! `docs/internals/lab.md` describes its commands.
+//!
+//! - `harness` runs a cluster. `faults` and `network` disturb its processes, disks and links.
+//! - `adversary` has one file for each malicious behavior, and `hooks` attaches them to a node.
+//! - `load` generates requests, and `check` tests a run's records against the promises.
+//! - `scenario` runs the benchmarks, and `simulator` runs the roles' state machines from a seed.
 
 // Replaces `println!` and its siblings, which panic if a write fails.
 #[macro_use]

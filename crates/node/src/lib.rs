@@ -1,7 +1,10 @@
-//! What the gateway, the coordinator and the signer share as processes: configuration files,
-//! links, logging, output, the metrics endpoint, signals, resource and rate limits, and the data directory lock.
+//! What the gateway, the coordinator and the signer share as processes: configuration files, links,
+//! logging, output, the metrics endpoint, signals, resource and rate limits, and the data directory
+//! lock.
 //!
-//! It knows nothing about signing, and depends on no frostproof crate except the protocol and the transport.
+//! Each has a module. `hooks` defines where the lab intercepts a state machine, and `witness`
+//! stores the gateways' checkpoints at a signer or a coordinator. This crate knows nothing about
+//! signing, and depends on no frostproof crate except `protocol` and `transport`.
 
 mod background;
 mod bounded_listener;

@@ -1,7 +1,8 @@
 //! Verifies the OpenID Connect ID tokens of CI jobs, for gateways and signers.
 //!
-//! [`KeyCache`] decides when an issuer's keys are fetched, and [`start_fetch`] is the only I/O. This
-//! crate depends on the protocol crate alone.
+//! `token` checks one token, `rule` decides which publishers' rules are safe to trust, and `proof`
+//! shows a third party that a job authorized a statement. [`KeyCache`] decides when an issuer's
+//! keys are fetched, and [`start_fetch`] is the only I/O. This crate depends only on `protocol`.
 
 mod bearer;
 mod fetch;

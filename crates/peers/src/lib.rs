@@ -1,4 +1,5 @@
-//! The reference for T4: the CPU time that other FROST libraries need for one 10-of-15 signature.
+//! The reference for benchmarks: the CPU time that other FROST libraries need for one 10-of-15
+//! signature. Each library has a module, and only the lab uses this crate.
 //!
 //! A measurement adds up all parties on the calling thread: both rounds of ten signers, the
 //! coordinator's aggregation, and the encoding and decoding of every message between them. Key

@@ -1,6 +1,13 @@
 //! The manifest, the signed objects, the wire messages and their canonical encoding.
 //!
-//! Curve points are opaque bytes here. This crate does no I/O and depends on no other frostproof crate.
+//! Curve points are opaque bytes here. This crate does no I/O and depends on no other frostproof
+//! crate. `docs/protocol.md` describes the protocol, and defines the labels that comments cite,
+//! such as P4 and B1.
+//!
+//! - `manifest` is the document that lists all nodes and groups, with its index and its changes.
+//! - `request`, `round`, `blame`, `descriptor` and `publisher` have the signed objects, and
+//!   `encoding` and `signed` their bytes and signatures.
+//! - `wire` has the messages between the roles. `wire/delivery.rs` converts them for older peers.
 
 mod blame;
 mod bytes_types;

@@ -2,6 +2,11 @@
 //!
 //! This crate owns every file that a node is given before it starts. Of the frostproof crates it
 //! depends only on `protocol`. Its functions block, and leave no thread behind.
+//!
+//! - For the registry, `edition` builds an edition from its plan, and `publication` signs it.
+//! - For a signer's operator, there are `key_files`, `import`, `enrollment` and `approvals`.
+//! - For every node, `loader` loads an edition, `validation` checks it, `update` limits what it may
+//!   change, and `edition_copy` stores it.
 
 pub mod approvals;
 pub mod edition;

@@ -2,7 +2,14 @@
 //! RPC, and the boot gate that keeps a replica with an old or empty disk from losing commands.
 //!
 //! Commands and responses are opaque bytes. The crate knows nothing about signing, and depends on
-//! no frostproof crate but `transport` and `flow`. `docs/internals/replication.md` describes the design.
+//! no frostproof crate but `transport` and `flow`. `docs/internals/replication.md` describes the
+//! design.
+//!
+//! - `replica` is the public handle, and `state_machine` the interface that the store implements.
+//! - `proposals`, `commit` and `read_barrier` serve writes and reads, and `log` is the log on disk.
+//! - `gate` is the boot gate. `catch_up` and `snapshot_transfer` copy what a replica lacks.
+//! - `failover` decides who leads, and `membership_change` adds and removes replicas.
+//! - `rpc` sends requests to peers, and `server` answers theirs.
 //!
 //! `node` creates the parts and `tasks` runs them. Each part owns its state, and imports neither.
 

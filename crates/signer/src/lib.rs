@@ -1,8 +1,15 @@
 //! The signer role: one organization's member of its groups.
 //!
-//! This crate owns nonce pools, the checks before a share is released, the organization's policy
-//! and audit log, and observer duty. [`Signer`] is the synchronous state machine and [`run`] is its
-//! driver. It depends on no other role.
+//! This crate may depend on the library crates, and on no other role. It also builds the
+//! `frostproof-signer` program. `docs/signer.md` describes its settings and files.
+//!
+//! - `machine` is the synchronous state machine, [`Signer`]. It owns the nonce pools. A round
+//!   passes through its modules `link`, `verification`, `rounds` and `shares`, and `observer`
+//!   judges cases.
+//! - `driver` ([`run`]) connects it to links, clocks, threads, the disk and the policy hook.
+//! - `keyring` joins the manifest with the key shares and the operator's approvals.
+//! - `policy` has the organization's own rules, and `config` the settings.
+//! - `audit` writes, verifies and searches the hash-chained audit log.
 
 pub mod audit;
 mod config;

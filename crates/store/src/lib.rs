@@ -1,8 +1,16 @@
 //! The gateway's applied state and its snapshots.
 //!
 //! [`Store`] applies committed [`Command`]s. No result depends on the manifest, a clock or a
-//! signature, so all replicas reach the same state; the proposer does those checks.
-//! [`StoreReader`] serves look-ups, and docs/internals/store.md has the design. This crate depends on the protocol, formats and replication crates.
+//! signature, so all replicas reach the same state; the proposer does those checks. This crate
+//! depends on `protocol`, `formats` and `replication`. `docs/internals/store.md` has the design.
+//!
+//! - `command` defines the log's commands and `apply` their effects. `records` and `keys` are the
+//!   stored forms.
+//! - `reader` ([`StoreReader`]) serves look-ups, `listing` searches, and `event_feed` has the
+//!   events.
+//! - `backend` is the ordered key-value store, on disk or in memory.
+//! - `segments` are the immutable files of finished requests, which `term_index` indexes.
+//! - `snapshot` and `backup` copy the state, and `retention` deletes old requests.
 
 mod activity;
 mod apply;

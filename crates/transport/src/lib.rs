@@ -1,11 +1,15 @@
 //! Links between nodes: TLS 1.3 with both raw Ed25519 keys pinned, carrying bounded frames.
 //!
-//! This crate owns authentication of peers, framing, send queues, reconnection and the detection
-//! of dead connections. Frames are opaque to it, and it depends on no frostproof crate but `flow`.
+//! Frames are opaque to this crate, and it depends on no frostproof crate but `flow`.
+//! `docs/internals/transport.md` describes the design.
+//!
+//! - `dialer` and `listener` create links, and `handshake` and `tls` authenticate them.
+//! - `connection` is a link's task, which detects a dead peer. `send_queue` orders its frames.
+//! - `copies` hides packet loss by repeating small writes as datagrams.
 //!
 //! Within one [`Link`], frames arrive at most once and, except for [`Link::send_bulk`], in order.
-//! Frames that are queued or in
-//! flight when a link ends are lost; a reconnection is a new link with a new [`LinkId`].
+//! Frames that are queued or in flight when a link ends are lost; a reconnection is a new link with
+//! a new [`LinkId`].
 
 mod connection;
 mod connection_table;
