@@ -26,4 +26,4 @@ The thread for large proofs has a low priority, so on a busy machine answers wou
 **Cost.** One more header verification for each case. A signer that is saturated by rounds answers cases more slowly, since they no longer have the whole thread. Beyond about 8,000 queued cases or bundles, further ones are judged on arrival again.
 
 **Tests.** `round_does_not_wait_for_a_backlog_of_small_cases_and_each_share_is_verified_once`, `round_does_not_wait_for_a_backlog_of_small_cases_and_bundles`, `second_header_does_not_wait_for_a_backlog_of_cases` and `bundle_needs_no_second_share_verification_after_300_cases`.
-`known_issue_backlog_of_cases_slows_the_rounds_of_another_group` counts the share checks between 100 rounds, and does not measure the wait.
+`known_issue_k2_backlog_of_cases_slows_the_rounds_of_another_group` counts the share checks between 100 rounds, and does not measure the wait.

@@ -17,7 +17,7 @@ On real processes, with six hanging groups, four coordinators and a `timeout_ms`
 
 **Cost.** A slow review that would have succeeded can be killed and repeated. A group's only process is never killed, so each group makes progress.
 
-**Limit.** Nothing can be preempted once each hanging group has only one process: with 16 groups, or 13 through one coordinator. `known_issue_hooks_that_hang_for_max_processes_groups_delay_another_group` shows it.
+**Limit.** Nothing can be preempted once each hanging group has only one process: with 16 groups, or 13 through one coordinator. `known_issue_k6_hooks_that_hang_for_max_processes_groups_delay_another_group` shows it.
 
 **Tests.** `groups_whose_hook_hangs_leave_a_slot_through_any_number_of_coordinators`, `hooks_that_begin_to_hang_together_yield_a_process_to_another_group`,
 `coordinator_preempts_no_hook_query_within_the_share_of_another`, `children_of_a_preempted_hook_are_killed`.

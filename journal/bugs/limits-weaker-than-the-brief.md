@@ -30,7 +30,7 @@ An independent model compared the limits that the manual of 0.2.0 admits with th
 | --- | --- |
 | The three attempts were counted at one coordinator, for one second of a case, and only while another set existed. | [Partly fixed](attempts-across-coordinators.md): once f + 1 members have accused, the count covers all honest coordinators, whatever sets exist. A case that stays open allows [two attempts for each request](simulator-search-after-the-fixes.md). |
 | A leader change discarded accusations. | [Fixed](accusations-lost-with-a-leader.md). |
-| Until a proof reaches the leader, each coordinator may select the cheater. | [No fix](attempts-across-coordinators.md): each silent coordinator requires another dispatch. No member has observed the share by then. `known_issue_cheater_spoils_an_attempt_at_each_coordinator_that_cannot_report` |
+| Until a proof reaches the leader, each coordinator may select the cheater. | [No fix](attempts-across-coordinators.md): each silent coordinator requires another dispatch. No member has observed the share by then. `known_issue_k1_cheater_spoils_an_attempt_at_each_coordinator_that_cannot_report` |
 | Behind a backlog of share checks, a cancelled request selected a known cheater again. | [Fixed](cancellation-readmits-a-cheater.md). |
 | Other requests in flight are spoiled too. | No fix while a group signs concurrently: their packages left before the first invalid share arrived. |
 | A member that cheats only for a colluding coordinator is never excluded. | No fix: no honest node receives the share. |
@@ -53,7 +53,7 @@ An independent model compared the limits that the manual of 0.2.0 admits with th
 | limit | state |
 | --- | --- |
 | Floods by a peer, a token holder or anyone who reaches a port can slow other groups. | Partly fixed: [idle connections](idle-connections-block-links.md), [the API's memory](api-memory-outside-budgets.md), [unread HTTP/2 bodies](unread-http2-bodies.md), [list calls](abandoned-lists-block-gateway.md) and [forged headers](forged-header-debt.md). Further limits for each client are possible, not built. No node can prevent a flood that fills its link. |
-| Requests that members keep declining delay others of the same group, requester and format. | [Partly fixed](remaining-delays.md): a new request is dispatched at once behind up to 15 others. Dispatching each is possible, not built, and would give up the bound on the dispatches of a group that cannot sign. `known_issue_transient_declines_of_16_requests_delay_another` |
+| Requests that members keep declining delay others of the same group, requester and format. | [Partly fixed](remaining-delays.md): a new request is dispatched at once behind up to 15 others. Dispatching each is possible, not built, and would give up the bound on the dispatches of a group that cannot sign. `known_issue_k4_transient_declines_of_16_requests_delay_another` |
 | 0.2.0 ran on at most 400 machines, and misses some of its own targets. | Possible, not done. Only 0.1.0 ran on 1,000 machines, and the fixes since 0.2.0 were tested on one. |
 
 ## Limits of the trust model

@@ -24,7 +24,7 @@ The coordinator keeps one counter for each link, and the leader verifies at most
 **Result.** On real processes in that partition, with a round trip of 40 ms, each of ten requests was refused within 0.7 s, and within 0.8 s if a hook denied it. Before, the first was still pending after 4 s.
 
 **Limits.** In such a partition a refusal still waits if the relayed round trip exceeds 1 s, if the coordinators run 0.2.0 or earlier, or if hooks need 5 s or more and so outlast the dispatch
-(`known_issue_policy_refusal_waits_without_direct_or_relayed_answers`).
+(`known_issue_k5_policy_refusal_waits_without_direct_or_relayed_answers`).
 
 **Tests.** `relayed_answers_refuse_a_request_while_the_leader_reaches_no_member` and the four tests after it, `relays_one_answer_of_each_member_for_each_decline_query`
 and `relayed_queries_are_rate_limited_and_cause_no_hook_run_or_audit_record`.

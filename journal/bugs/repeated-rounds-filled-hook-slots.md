@@ -16,7 +16,7 @@
 
 **Cost.** Each start of a hook scans its group's queued rounds.
 
-**Open.** A request still waits while slow queries of distinct statements hold all of its group's processes, 11 by default (`known_issue_slow_hook_queries_delay_another_statement_of_their_group`).
+**Open.** A request still waits while slow queries of distinct statements hold all of its group's processes, 11 by default (`known_issue_k7_slow_hook_queries_delay_another_statement_of_their_group`).
 A signer cannot tell which query will be slow. Preempting within a group would kill reviews that end in `allow`, and a large release would preempt itself.
 
 **Test.** `repeated_rounds_share_one_hook_query_while_no_process_is_free`.

@@ -9,4 +9,4 @@
 **Why it is open.** Retirement is the remedy for a node that floods the gateways, so it must end that node's access. Delivery would need a second, restricted kind of link. Nothing is lost meanwhile:
 coordinators with the edition refuse the signer too. Its operator stops it, or installs the extract by hand.
 
-**Test.** `known_issue_retired_signer_does_not_receive_the_edition`.
+**Test.** `known_issue_k20_retired_signer_does_not_receive_the_edition`.

@@ -22,7 +22,7 @@ An independent model's check of the fix found two defects:
 
 **Open.** A signer of 0.2.0 or earlier does not tell when its hook ran, so its reported decline still counts (`known_issue_coordinator_replays_declines_of_an_earlier_release`).
 Many requests of one statement still wait for further runs. With six hooks of 2.5 to 4.9 s, 30 requests a second apart waited up to 82 s on real processes, and two requests 12 s
-(`known_issue_requests_of_one_statement_wait_for_further_hook_runs`). With six hooks of 5 s each, the 30 waited up to 10 s.
+(`known_issue_k8_requests_of_one_statement_wait_for_further_hook_runs`). With six hooks of 5 s each, the 30 waited up to 10 s.
 
 **Tests.** `denial_counts_only_if_its_hook_started_after_the_acceptance`, `transit_time_of_an_answer_validates_no_earlier_hook_run`,
 `denials_of_earlier_hook_runs_repeat_a_dispatch_without_a_failure_for_a_limited_time`.

@@ -21,4 +21,4 @@ short for any slow member.
 **Test.** `many_stalled_groups_stay_within_the_credit_and_leave_some_to_another`. Two tests of the exact credit now allow for the trial's slot and the minimum grant.
 
 **Open.** A stall is known only after a timeout. When 20 groups stalled together with 8 MiB each, another such request waited 28 s for its turn at a single coordinator
-(`known_issue_large_request_waits_for_first_dispatches_of_groups_that_stall_together`).
+(`known_issue_k15_large_request_waits_for_first_dispatches_of_groups_that_stall_together`).

@@ -15,7 +15,7 @@ limits leaves a quarter free, and each group has a share of the last eighth that
 No admission rule removes this: until the leader reports them, a stuck group and a healthy one look the same, so whatever admits the healthy group's 1 MiB admits that of 512 stuck groups first.
 With requests of 1 MiB it takes about 100 groups that are connected but stop signing within the seconds before the report; offline members are in the next report, without a timeout.
 The other way is to refuse acknowledged requests of stalled groups to make room. That was not built: it turns a 429, which stores nothing and can be repeated, into a final refusal of a request that a short outage would only have delayed.
-`known_issue_unreported_stuck_groups_block_a_large_request` shows the limit.
+`known_issue_k16_unreported_stuck_groups_block_a_large_request` shows the limit.
 
 **Cost.** With 4,000 groups, a wave in few of them gets 429 from 28,000 pending requests in place of 32,000.
 

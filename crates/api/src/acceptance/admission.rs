@@ -196,7 +196,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "known issue: unreported stuck groups block a large request")]
-    fn known_issue_unreported_stuck_groups_block_a_large_request() {
+    fn known_issue_k16_unreported_stuck_groups_block_a_large_request() {
         let counts = fill_groups(|_| Priority::Normal, 1 << 20);
         assert_ne!(
             counts.last(),
@@ -207,7 +207,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "known issue: a healthy group keeps only its equal share")]
-    fn known_issue_unreported_stuck_groups_block_a_second_small_request() {
+    fn known_issue_k16_unreported_stuck_groups_block_a_second_small_request() {
         // The first 100 groups leave nothing but the shares.
         let count = fill_groups(|_| Priority::Normal, 4096)[100];
         assert!(

@@ -89,7 +89,7 @@ async fn is_proxied_response_kept(options: HttpOptions) -> bool {
 
 #[tokio::test]
 #[should_panic(expected = "known issue: an unread response is kept for over 20 s")]
-async fn known_issue_unread_response_behind_a_proxy_outlasts_the_stall_timeout() {
+async fn known_issue_k25_unread_response_behind_a_proxy_outlasts_the_stall_timeout() {
     assert!(
         !is_proxied_response_kept(HttpOptions::default()).await,
         "known issue: an unread response is kept for over 20 s"
@@ -99,7 +99,7 @@ async fn known_issue_unread_response_behind_a_proxy_outlasts_the_stall_timeout()
 /// For a caller that reads 8 kB/s, the proxy's buffers accept data every 30 s.
 #[tokio::test]
 #[should_panic(expected = "known issue: a slow reader's response is truncated")]
-async fn known_issue_slow_reader_behind_a_proxy_loses_its_response_while_memory_is_short() {
+async fn known_issue_k24_slow_reader_behind_a_proxy_loses_its_response_while_memory_is_short() {
     let options = HttpOptions {
         max_buffered_body_bytes: 1_000_000,
         ..Default::default()

@@ -116,7 +116,7 @@ async fn large_body_leaves_a_lost_connection_before_its_ping_timeout() {
 
 #[tokio::test]
 #[should_panic(expected = "known issue: a large body stays on a lost connection")]
-async fn known_issue_body_of_over_320_kb_waits_for_the_ping_timeout_of_a_lost_connection() {
+async fn known_issue_k23_body_of_over_320_kb_waits_for_the_ping_timeout_of_a_lost_connection() {
     let (_harness, client, relay) = start_with_relay(Duration::ZERO, TIMEOUT).await;
     let request = create_request(320_000);
     client.submit(&request, TIMEOUT).await.unwrap();

@@ -70,7 +70,7 @@ fn request_is_signed_although_a_crash_loses_its_unreported_invalid_share() {
 /// The leader still hears the fifth coordinator, so each lost link requires another dispatch.
 #[test]
 #[should_panic(expected = "known issue: a cheater spoils more than three attempts")]
-fn known_issue_cheater_spoils_an_attempt_at_each_coordinator_that_cannot_report() {
+fn known_issue_k1_cheater_spoils_an_attempt_at_each_coordinator_that_cannot_report() {
     let (mut network, _) = start_network(5);
     for coordinator_index in 0..4 {
         assert_eq!(network.signed_count, 0);
@@ -87,7 +87,7 @@ fn known_issue_cheater_spoils_an_attempt_at_each_coordinator_that_cannot_report(
 /// The leader repeats the dispatch, because five members decline and every set has the cheater.
 #[test]
 #[should_panic(expected = "known issue: delayed invalid shares spoil more than three attempts")]
-fn known_issue_cheater_that_delays_its_shares_spoils_attempts_until_the_first_arrives() {
+fn known_issue_k1_cheater_that_delays_its_shares_spoils_attempts_until_the_first_arrives() {
     let (mut network, _) = start_network(1);
     network.set_behavior(10..15, Behavior::Decline);
     network.signers[0].reply_delay = ms(30_000);

@@ -418,7 +418,7 @@ fn relayed_denial_counts_only_if_its_hook_started_after_the_acceptance() {
 /// The model's coordinators relay no query.
 #[test]
 #[should_panic(expected = "known issue: a refusal waits for the leader's links to the members")]
-fn known_issue_policy_refusal_waits_without_direct_or_relayed_answers() {
+fn known_issue_k5_policy_refusal_waits_without_direct_or_relayed_answers() {
     let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
     harness.is_answering_queries = false;
     let id = harness.submit_request("group-1", "a", NO_DEADLINE);

@@ -190,7 +190,7 @@ fn new_requests_of_a_group_that_cannot_sign_add_few_probes() {
 
 #[test]
 #[should_panic(expected = "known issue: declined requests delay a signable one")]
-fn known_issue_transient_declines_of_16_requests_delay_another() {
+fn known_issue_k4_transient_declines_of_16_requests_delay_another() {
     let wait_ms = measure_wait_ms_behind_transient_declines(16, 0);
     assert!(
         wait_ms <= 2 * ROUND_TRIP_MS,
@@ -345,7 +345,7 @@ fn unanswered_largest_requests_delay_no_request_of_20_kb() {
 
 #[test]
 #[should_panic(expected = "known issue: a large request waits")]
-fn known_issue_large_request_waits_for_first_dispatches_of_groups_that_stall_together() {
+fn known_issue_k15_large_request_waits_for_first_dispatches_of_groups_that_stall_together() {
     let mut harness = submit_to_many_groups(40, 1, 8 << 20);
     let id = harness.submit_request("group-1", "a", NO_DEADLINE);
     harness.advance_clock(10_000);

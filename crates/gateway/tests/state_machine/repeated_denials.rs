@@ -130,7 +130,7 @@ fn measure_max_wait_ms(request_count: u64) -> u64 {
 
 #[test]
 #[should_panic(expected = "known issue: requests of one statement wait for further hook runs")]
-fn known_issue_requests_of_one_statement_wait_for_further_hook_runs() {
+fn known_issue_k8_requests_of_one_statement_wait_for_further_hook_runs() {
     const MAX_SINGLE_WAIT_MS: u64 = 3 * HOOK_DURATIONS_MS[5];
     assert!(measure_max_wait_ms(1) <= MAX_SINGLE_WAIT_MS);
     // The first denials of a request may come from hook runs that began before it, which do not count.

@@ -378,7 +378,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "known issue: syncs that outlast the lease limit the signing rate")]
-    fn known_issue_members_with_syncs_of_seven_seconds_sign_few_requests() {
+    fn known_issue_k9_members_with_syncs_of_seven_seconds_sign_few_requests() {
         assert_eq!(
             count_finished_with_slow_syncs(7),
             20,

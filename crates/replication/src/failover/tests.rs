@@ -262,7 +262,7 @@ fn loaded_leader_hands_over_at_five_percent_loss() {
 
 #[test]
 #[should_panic(expected = "known issue: a leader with late ticks notices no loss")]
-fn known_issue_leader_with_late_ticks_notices_no_loss() {
+fn known_issue_k13_leader_with_late_ticks_notices_no_loss() {
     let mut leader = Leader::start();
     let action = (0..500).find_map(|tick| {
         leader.now += HEARTBEAT_INTERVAL;
@@ -303,7 +303,7 @@ fn winner_of_an_election_hands_over_only_if_the_followers_write_faster() {
 /// All disks are equally slow, but the followers begin their first slow write one write later.
 #[test]
 #[should_panic(expected = "known issue: the leader hands over to an equally slow follower")]
-fn known_issue_leader_hands_over_when_all_disks_turn_slow() {
+fn known_issue_k14_leader_hands_over_when_all_disks_turn_slow() {
     const WRITE_DURATION: Duration = Duration::from_millis(500);
     let mut leader = Leader::start();
     let mut follower_storage = StorageMonitor::default();

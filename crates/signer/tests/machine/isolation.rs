@@ -348,7 +348,7 @@ fn shared_hook_query_is_preempted_unless_it_is_within_the_share_of_a_joined_coor
 
 #[test]
 #[should_panic(expected = "known issue: hung hooks hold every process")]
-fn known_issue_hooks_that_hang_for_max_processes_groups_delay_another_group() {
+fn known_issue_k6_hooks_that_hang_for_max_processes_groups_delay_another_group() {
     let query_ids = list_running_query_ids(&[(0, 0), (0, 1), (1, 2), (1, 3), (1, 4)]);
     assert!(
         query_ids.contains(&5),
@@ -375,7 +375,7 @@ fn repeated_rounds_share_one_hook_query_while_no_process_is_free() {
 /// The signer cannot tell which query will be slow, and a preempted one may be a review that allows.
 #[test]
 #[should_panic(expected = "known issue: slow queries hold every process of their group")]
-fn known_issue_slow_hook_queries_delay_another_statement_of_their_group() {
+fn known_issue_k7_slow_hook_queries_delay_another_statement_of_their_group() {
     let mut harness = start_with_policy("hook = { program = 'unused', timeout_ms = 60000 }");
     queue_files(&mut harness, (0, 0), 0..12);
     harness.run_until_idle();
@@ -466,7 +466,7 @@ fn round_does_not_wait_for_a_backlog_of_small_cases_and_each_share_is_verified_o
 /// Counts work and not time: the checks run on the signing thread, so each one delays the rounds.
 #[test]
 #[should_panic(expected = "known issue: a backlog of cases slows the rounds of another group")]
-fn known_issue_backlog_of_cases_slows_the_rounds_of_another_group() {
+fn known_issue_k2_backlog_of_cases_slows_the_rounds_of_another_group() {
     const ROUND_COUNT: usize = 100;
     let mut harness = start_with_policy("");
     let commitment = harness.get_pool(0).pop_front().unwrap();

@@ -270,7 +270,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "known issue: a restarted listener waits for an extended backoff")]
-    async fn known_issue_busy_links_delay_the_reconnection_to_a_restarted_listener() {
+    async fn known_issue_k11_busy_links_delay_the_reconnection_to_a_restarted_listener() {
         let group = DialerGroup::for_interchangeable_peers();
         let _links = Vec::from_iter((0..SUFFICIENT_LINK_COUNT).map(|_| group.count_link()));
         let max_delay = LinkOptions::default().max_reconnect_backoff;

@@ -248,7 +248,7 @@ async fn status_names_a_signer_with_another_edition_of_the_same_serial() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: the gateways refuse the retired signer")]
-async fn known_issue_retired_signer_does_not_receive_the_edition() {
+async fn known_issue_k20_retired_signer_does_not_receive_the_edition() {
     let cluster = TestCluster::start(json!([])).await;
     cluster.kill_node("signer-0").unwrap();
     let retirement = publish_edition(&cluster, |document| document.signers[0].retired = true);
