@@ -62,7 +62,8 @@ def run_guide(page, setup):
         directory = Path(directory_name)
         for name in ["home", "work", "setup-page"]:
             (directory / name).mkdir()
-        for section, commands in parse_sections((DOCS_DIRECTORY / "setup.md").read_text()).items():
+        setup_page = (DOCS_DIRECTORY / "guides/operator.md").read_text()
+        for section, commands in parse_sections(setup_page).items():
             write_script(directory / "setup-page" / section, commands, address)
         write_script(directory / "script", script, address)
         environment = {

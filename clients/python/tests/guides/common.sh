@@ -26,7 +26,7 @@ start_cluster() {
   test -n "$FROSTPROOF_TOKEN"
 }
 
-# Runs the named sections of docs/setup.md, such as first_edition and adding_a_group.
+# Runs the named sections of docs/guides/operator.md, such as starting_a_cluster and adding_a_publisher.
 run_setup_sections() {
   local section
   for section; do source "$SETUP_PAGE_DIRECTORY/$section"; done

@@ -18,8 +18,8 @@ publish_and_enroll() {
 
 fn start_deployment() -> Shell {
     let (mut shell, guide) = (Shell::start(), SetupGuide::reserve_ports());
-    shell.run(&guide.read_section("First edition"));
-    shell.run(&guide.read_section("Adding a group"));
+    shell.run(&guide.read_section("Starting a cluster"));
+    shell.run(&guide.read_section("Adding a publisher"));
     shell.run(FUNCTIONS_SCRIPT);
     shell
 }

@@ -1,4 +1,4 @@
-//! What members and their signers do after the first group of `docs/setup.md`.
+//! What members and their signers do after the first group of `docs/guides/operator.md`.
 
 use std::{sync::Barrier, thread};
 
@@ -34,8 +34,8 @@ restart_signer() {
 
 fn start_deployment() -> Shell {
     let (mut shell, guide) = (Shell::start(), SetupGuide::reserve_ports());
-    shell.run(&guide.read_section("First edition"));
-    shell.run(&guide.read_section("Adding a group"));
+    shell.run(&guide.read_section("Starting a cluster"));
+    shell.run(&guide.read_section("Adding a publisher"));
     shell.run(FUNCTIONS_SCRIPT);
     shell.run("wait_for_serial 2");
     shell
@@ -44,7 +44,7 @@ fn start_deployment() -> Shell {
 #[test]
 fn incremental_edition_reaches_every_node_and_survives_restarts() {
     let (mut shell, guide) = (Shell::start(), SetupGuide::reserve_ports());
-    for section in ["First edition", "Adding a group"] {
+    for section in ["Starting a cluster", "Adding a publisher"] {
         shell.run(&guide.read_section(section));
     }
     shell.run(FUNCTIONS_SCRIPT);
@@ -113,8 +113,8 @@ restart_signer alpha"#,
 #[test]
 fn openpgp_key_of_a_retired_group_can_be_exported() {
     let (mut shell, guide) = (Shell::start(), SetupGuide::reserve_ports());
-    shell.run(&(guide.read_section("First edition")).replace(r#""sshsig"]"#, r#""openpgp"]"#));
-    shell.run(&guide.read_section("Adding a group"));
+    shell.run(&(guide.read_section("Starting a cluster")).replace(r#""sshsig"]"#, r#""openpgp"]"#));
+    shell.run(&guide.read_section("Adding a publisher"));
     shell.run(FUNCTIONS_SCRIPT);
     shell.run(
         r#"frostproof sign --group left-pad --format openpgp left-pad-1.3.0.tgz
@@ -133,8 +133,8 @@ until rm -rf history; frostproof history export --group left-pad --output-direct
 #[test]
 fn group_that_cannot_certify_its_openpgp_key_is_retired_with_a_warning() {
     let (mut shell, guide) = (Shell::start(), SetupGuide::reserve_ports());
-    shell.run(&(guide.read_section("First edition")).replace(r#""sshsig"]"#, r#""openpgp"]"#));
-    shell.run(&guide.read_section("Adding a group"));
+    shell.run(&(guide.read_section("Starting a cluster")).replace(r#""sshsig"]"#, r#""openpgp"]"#));
+    shell.run(&guide.read_section("Adding a publisher"));
     shell.run(FUNCTIONS_SCRIPT);
     shell.run(
         r#"printf '%s\n' 'requesters = ["client"]' '[[requesters]]' 'name = "client"' \

@@ -1,4 +1,4 @@
-//! Runs the commands of `docs/setup.md`. Only the port numbers are replaced.
+//! Runs the setup commands of `docs/guides/operator.md` and `docs/setup.md`. Only the port numbers are replaced.
 
 use std::{
     fs,
@@ -92,8 +92,8 @@ fn guide_leads_to_a_signature_and_editions_fail_no_request() {
     let guide = SetupGuide::reserve_ports();
     let mut shell = Shell::start();
 
-    shell.run(&guide.read_section("First edition"));
-    shell.run(&guide.read_section("Adding a group"));
+    shell.run(&guide.read_section("Starting a cluster"));
+    shell.run(&guide.read_section("Adding a publisher"));
     let package = fs::read(shell.get_directory().join("alpha/packages/left-pad.json"));
     let package: KeyPackage = serde_json::from_slice(&package.unwrap()).unwrap();
     let envelope = fs::read(shell.get_directory().join("left-pad-1.3.0.tgz.dsse.json"));

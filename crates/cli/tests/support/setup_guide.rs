@@ -1,4 +1,4 @@
-//! The commands of `docs/setup.md`, with free port numbers.
+//! The commands of `docs/guides/operator.md` and `docs/setup.md`, with free port numbers.
 
 use frostproof::cluster::reserve_ports;
 
@@ -27,6 +27,10 @@ impl SetupGuide {
     }
 
     pub fn read_section(&self, heading: &str) -> String {
-        self.replace_ports(&read_documented_commands("setup.md", heading).join("\n"))
+        let page = match heading {
+            "Later editions" | "Many groups" => "setup.md",
+            _ => "guides/operator.md",
+        };
+        self.replace_ports(&read_documented_commands(page, heading).join("\n"))
     }
 }
