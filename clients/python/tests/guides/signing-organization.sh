@@ -8,7 +8,6 @@ export FROSTPROOF_URL=http://127.0.0.1:7000
 mkdir alpha beta gamma registry
 REGISTRY_KEY=$(frostproof keys generate --key-file registry/registry.key)
 serial=1
-file_count=0
 cd alpha
 
 # The session has no terminal to confirm on.
@@ -51,11 +50,11 @@ publish_edition() {
 
 # Signs a new file named $1, with the further options "${@:2}".
 sign_file() {
-  echo "$((file_count += 1))" > "$work_directory/$1"
+  echo "$1" > "$work_directory/$1"
   FROSTPROOF_TOKEN=$admin_token frostproof sign --group left-pad "${@:2}" "$work_directory/$1"
 }
 
-is_refused() {
+expect_refusal() {
   local exit_status=0
   sign_file "$1" || exit_status=$?
   ((exit_status == 3))
@@ -63,7 +62,7 @@ is_refused() {
 
 has_unapproved_group_count() {
   local metrics
-  metrics=$(python3 -c 'from urllib.request import urlopen; print(urlopen("http://127.0.0.1:7400/metrics").read().decode())')
+  metrics=$(curl -sf http://127.0.0.1:7400/metrics)
   grep -qx "frostproof_signer_unapproved_groups $1" <<< "$metrics"
 }
 
@@ -104,6 +103,7 @@ after_import_a_groups_key_share() {
   done
   write_config ../beta 'shares_file = "shares.json"'
   frostproof-signer --config ../beta/config.toml &
+  beta_pid=$!
 }
 
 after_enroll_in_the_group() { sign_file left-pad-1.3.0.tgz; }
@@ -120,9 +120,17 @@ after_approve_requesters_and_formats() {
   sign_file left-pad-1.3.1.tgz --format sshsig
 }
 
+# A refusal needs two declines, so beta takes the same policy. Unlike a reload, a restart has taken
+# effect before the next request.
 after_set_a_policy() {
-  wait_until is_refused is-even-1.0.0.tgz
-  is_refused left-pad-1.4.0-rc1.tgz
+  cp review ../beta
+  sed -n '/^\[policy/,$p' config.toml >> ../beta/config.toml
+  kill "$beta_pid"
+  wait "$beta_pid"
+  frostproof-signer --config ../beta/config.toml &
+  systemctl restart
+  expect_refusal is-even-1.0.0.tgz
+  expect_refusal left-pad-1.4.0-rc1.tgz
   sign_file left-pad-1.4.0.tgz
 }
 
