@@ -354,6 +354,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [revoked-token-calls-in-progress](bugs/revoked-token-calls-in-progress.md) | Calls in progress outlived the revocation of their token |
 | [rollback-to-0-1-discarded-the-log](bugs/rollback-to-0-1-discarded-the-log.md) | Going back to 0.1.0 just after the raise discarded the log |
 | [second-header-behind-large-cases](bugs/second-header-behind-large-cases.md) | A second header waited for the checks of large cases |
+| [second-snapshot-after-a-transfer](bugs/second-snapshot-after-a-transfer.md) | A gateway that had just installed a snapshot downloaded another |
 | [setup-lock-in-the-data-directory](bugs/setup-lock-in-the-data-directory.md) | Setup commands waited for a running signer |
 | [shared-hook-queries-are-not-preempted](bugs/shared-hook-queries-are-not-preempted.md) | Hung hook queries that two coordinators shared were not preempted |
 | [shares-after-the-last-flush](bugs/shares-after-the-last-flush.md) | A stopping signer sent shares that its audit log did not count |

@@ -76,7 +76,7 @@ About 25 MB of each backup are the recent requests.
 
 ## Joining
 
-Pinning the log was enough to end the loop of snapshots. The receiver pins every peer, since any may lead at the end. But a pin of hours costs disk, and memory for the log's index, so a receiver that lacks much
+Pinning the log ended the loop of snapshots, though [a second one remained possible](../bugs/second-snapshot-after-a-transfer.md) at first. The receiver pins every peer, since any may lead at the end. But a pin of hours costs disk, and memory for the log's index, so a receiver that lacks much
 first copies segments without one, and then takes a newer state. With 2 GB at 40 MB/s that took two rounds, of 305 and 36 segments.
 
 With a simulated round trip of 140 ms, the segments arrived at 220 MB/s over eight links, and a receiver that was killed after 151 of 248 segments fetched the other 97. The simulation has no TCP window, so the number

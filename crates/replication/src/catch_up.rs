@@ -45,6 +45,42 @@ pub(crate) async fn answer_fetch(
     })
 }
 
+/// Returns at least one entry from `first_index` up to `target`, and the index below which `source`
+/// knows them to be committed. Returns `None` if it has purged the entry at `first_index`.
+pub(crate) async fn fetch_entries(
+    source: &PeerClient,
+    first_index: u64,
+    target: LogId,
+) -> Result<Option<(Vec<Entry>, u64)>, CopyError> {
+    let request = Request::Fetch {
+        first_index,
+        target,
+    };
+    let Response::Fetch(response) = source.call(request).await? else {
+        return Err(CallError::from_unexpected_response().into());
+    };
+    match response {
+        FetchResponse::Entries {
+            entries,
+            committed_end_index,
+        } => {
+            let is_consecutive = (entries.iter().zip(first_index..))
+                .all(|(entry, index)| entry.log_id.index == index);
+            if entries.is_empty() || !is_consecutive {
+                return Err(build_peer_error(format!(
+                    "the entries are not consecutive from index {first_index}"
+                )));
+            }
+            Ok(Some((entries, committed_end_index)))
+        }
+        FetchResponse::Purged => Ok(None),
+        FetchResponse::TargetMissing => Err(build_peer_error(format!(
+            "the log no longer contains entry {}",
+            target.index
+        ))),
+    }
+}
+
 /// Returns once the last log id is at least `target`, and durable.
 pub(crate) async fn copy_log(
     storage: &Storage,
@@ -57,30 +93,8 @@ pub(crate) async fn copy_log(
     // Applied entries are committed, so the peer's log agrees with them.
     let mut first_index = get_next_index(applier.get_applied_log_id());
     while log.lock_index().get_last_log_id() < Some(target) {
-        let Response::Fetch(response) = source
-            .call(Request::Fetch {
-                first_index,
-                target,
-            })
-            .await?
-        else {
-            return Err(CallError::from_unexpected_response().into());
-        };
-        match response {
-            FetchResponse::Entries {
-                mut entries,
-                committed_end_index,
-            } => {
-                if entries.is_empty()
-                    || entries
-                        .iter()
-                        .zip(first_index..)
-                        .any(|(entry, index)| entry.log_id.index != index)
-                {
-                    return Err(build_peer_error(format!(
-                        "the entries are not consecutive from index {first_index}"
-                    )));
-                }
+        match fetch_entries(source, first_index, target).await? {
+            Some((mut entries, committed_end_index)) => {
                 let follows_applied_state =
                     first_index == get_next_index(applier.get_applied_log_id());
                 first_index += entries.len() as u64;
@@ -91,7 +105,7 @@ pub(crate) async fn copy_log(
                     applier.apply_entries(identity, entries).await?;
                 }
             }
-            FetchResponse::Purged => {
+            None => {
                 let (state, sink) = download_snapshot(storage, dialer, source).await?;
                 if state.log_id.index < first_index {
                     return Err(build_peer_error(format!(
@@ -101,12 +115,6 @@ pub(crate) async fn copy_log(
                 applier.install_snapshot(sink, Some(state.log_id)).await?;
                 storage.align_log().await?;
                 first_index = state.log_id.index + 1;
-            }
-            FetchResponse::TargetMissing => {
-                return Err(build_peer_error(format!(
-                    "the log no longer contains entry {}",
-                    target.index
-                )));
             }
         }
     }

@@ -13,13 +13,14 @@ use tokio::sync::{Mutex, mpsc, oneshot};
 
 use crate::applier::{AppliedState, Applier, Raft};
 use crate::blocking::run_blocking;
+use crate::catch_up::fetch_entries;
 use crate::error::{CallError, CopyError};
 use crate::peer_table::PeerTable;
-use crate::rpc::{PeerClient, PeerConnection, PeerDialer, Request, Response};
+use crate::rpc::{Append, PeerClient, PeerConnection, PeerDialer, Request, Response};
 use crate::snapshot_parts::copy_parts;
 use crate::state_machine::{SnapshotSink, SnapshotSource};
 use crate::storage::Storage;
-use crate::types::{LogId, Vote};
+use crate::types::{LogId, Vote, get_next_index};
 
 const CHUNK_BYTES: usize = 1 << 20;
 const CHUNKS_IN_FLIGHT: usize = 8;
@@ -250,12 +251,16 @@ impl SnapshotInstaller {
     }
 
     /// Brings this follower to at least `last_log_id`, at the request of the leader that holds `vote`.
-    pub async fn install_snapshot(
+    ///
+    /// The leader asks because it has purged the last entry that this follower acknowledged. A transfer may
+    /// have taken the follower further since, so only a fetch shows whether the log suffices, as in the boot gate.
+    pub async fn install_snapshot<F: Future<Output = Result<Response, CallError>>>(
         &self,
         raft: &Raft,
         leader_key: &[u8; 32],
         vote: Vote,
         last_log_id: Option<LogId>,
+        handle_append: impl Fn(Append) -> F,
     ) -> Result<Response, CopyError> {
         let _permit = self
             .installation
@@ -271,18 +276,15 @@ impl SnapshotInstaller {
         {
             return Ok(Response::CurrentVote(own_vote));
         }
-        let snapshot = if self.storage.applier.get_applied_log_id() >= last_log_id {
-            // openraft acknowledges a snapshot that is not ahead of the commit index without reading it.
-            Snapshot {
-                meta: SnapshotMeta {
-                    last_log_id: last_log_id.map(Into::into),
-                    ..Default::default()
-                },
-                snapshot: None,
-            }
-        } else {
+        let applied = self.storage.applier.get_applied_log_id();
+        let snapshot = if let Some(target) = last_log_id.filter(|target| applied < Some(*target)) {
             let leader = (self.peers.find_client(leader_key))
                 .ok_or_else(|| CallError::Rejected("the sender is not a peer".to_owned()))?;
+            if let Some(own_vote) =
+                (self.append_missing_entries(&leader, vote, target, handle_append)).await?
+            {
+                return Ok(Response::CurrentVote(own_vote));
+            }
             let (state, sink) =
                 download_snapshot(&self.storage, &self.peers.dialer, &leader).await?;
             if Some(state.log_id) < last_log_id || state.log_id.ballot > vote.ballot {
@@ -295,6 +297,15 @@ impl SnapshotInstaller {
                 meta: state.to_snapshot_meta(),
                 snapshot: Some(sink),
             }
+        } else {
+            // openraft acknowledges a snapshot that is not ahead of the commit index without reading it.
+            Snapshot {
+                meta: SnapshotMeta {
+                    last_log_id: last_log_id.map(Into::into),
+                    ..Default::default()
+                },
+                snapshot: None,
+            }
         };
         let result = raft.install_full_snapshot(vote.into(), snapshot).await;
         Ok(Response::CurrentVote(
@@ -303,5 +314,42 @@ impl SnapshotInstaller {
                 .vote
                 .into(),
         ))
+    }
+
+    /// Passes the leader's entries up to `target`, which it has applied, to Raft as appends of that leader.
+    /// Returns `vote` once they are durable, a higher vote if Raft has one, and `None` if they are purged.
+    async fn append_missing_entries<F: Future<Output = Result<Response, CallError>>>(
+        &self,
+        leader: &PeerClient,
+        vote: Vote,
+        target: LogId,
+        handle_append: impl Fn(Append) -> F,
+    ) -> Result<Option<Vote>, CopyError> {
+        let applier = &self.storage.applier;
+        let mut previous = applier.get_applied_log_id();
+        while previous < Some(target) {
+            let Some((entries, _)) =
+                fetch_entries(leader, get_next_index(previous), target).await?
+            else {
+                return Ok(None);
+            };
+            // Limits the backlog to one batch, which is applied during the next fetch.
+            if let Some(previous) = previous {
+                applier.wait_for_index(previous.index).await;
+            }
+            let last = entries.last().map(|entry| entry.log_id);
+            let append = Append {
+                vote,
+                previous,
+                committed: last,
+                entries,
+            };
+            match handle_append(append).await? {
+                Response::Appended(matched) if matched == last => previous = last,
+                Response::CurrentVote(higher_vote) => return Ok(Some(higher_vote)),
+                _ => return Err(CallError::from_unexpected_response().into()),
+            }
+        }
+        Ok(Some(vote))
     }
 }

@@ -49,8 +49,8 @@ pub(crate) enum Request {
         last_log_id: Option<LogId>,
         transfer_from: Option<Vote>,
     },
-    /// Tells a follower to download a snapshot that includes `last_log_id`. Answered by
-    /// `CurrentVote` once it is installed.
+    /// Tells a follower to copy the log up to `last_log_id`, or a snapshot that includes it. Answered
+    /// by `CurrentVote` once that is durable.
     InstallSnapshot {
         vote: Vote,
         last_log_id: Option<LogId>,

@@ -40,8 +40,14 @@ impl RaftServer {
             .ok_or_else(|| CallError::Rejected("the boot gate is closed".to_owned()))?;
         self.check_sender(sender_key)?;
         if let Request::InstallSnapshot { vote, last_log_id } = request {
-            let installer = &self.snapshot_installer;
-            return Box::pin(installer.install_snapshot(raft, sender_key, vote, last_log_id)).await;
+            let installation = (self.snapshot_installer).install_snapshot(
+                raft,
+                sender_key,
+                vote,
+                last_log_id,
+                |append| self.handle_append(raft, append),
+            );
+            return Box::pin(installation).await;
         }
         let result = timeout(RESPONSE_TIMEOUT, self.handle_raft_request(raft, request)).await;
         Ok(result.map_err(CallError::from_failure)??)

@@ -153,8 +153,40 @@ async fn empty_replica_installs_a_snapshot_under_load() {
 async fn transfer_that_outlasts_the_log_limit_needs_no_second_snapshot() {
     let mut cluster = start_compacted_cluster(3).await;
     let (leader, followers) = cluster.wait_for_leader().await;
-    let receiver = followers[0];
-    cluster.crash_node(receiver).await;
+    cluster.crash_node(followers[0]).await;
+    assert_slow_transfer_needs_one_snapshot(cluster, leader, followers[0]).await;
+}
+
+/// The leader has purged the last entry that the receiver acknowledged, so it requests a snapshot. The
+/// position that it names is that of its last fsync, which follows the snapshot that the gate has installed.
+#[tokio::test]
+async fn leader_that_persists_its_state_during_a_transfer_causes_no_second_snapshot() {
+    let mut cluster = start_compacted_cluster(3).await;
+    let (leader, followers) = cluster.wait_for_leader().await;
+    cluster.crash_node(followers[0]).await;
+    let command_count = cluster.configs[leader].settings.max_log_bytes as usize / 10_000;
+    cluster
+        .commit_commands(leader, 2 * command_count, 10_000)
+        .await;
+
+    // The snapshot lies midway between two fsyncs, so the purge up to the pin needs the second one.
+    let persisted_index = cluster.get_machine(leader).persisted_index.clone();
+    let previous_index = *persisted_index.lock();
+    while *persisted_index.lock() == previous_index {
+        cluster.commit_commands(leader, 1, 10_000).await;
+    }
+    cluster
+        .commit_commands(leader, command_count / 2, 10_000)
+        .await;
+    assert_slow_transfer_needs_one_snapshot(cluster, leader, followers[0]).await;
+}
+
+/// Starts `receiver` with an empty disk, and blocks its transfer for eight times `max_log_bytes` of commands.
+async fn assert_slow_transfer_needs_one_snapshot(
+    mut cluster: Cluster,
+    leader: usize,
+    receiver: usize,
+) {
     cluster.erase_disk(receiver);
     let directory = get_node_directory(&cluster.configs[receiver]).to_owned();
     fs::create_dir_all(&directory).unwrap();

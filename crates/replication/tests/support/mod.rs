@@ -56,7 +56,7 @@ pub struct TestMachine {
     path: PathBuf,
     pub state: Arc<Mutex<State>>,
     /// The index in the file, locked while the file is written.
-    persisted_index: Arc<Mutex<Option<u64>>>,
+    pub persisted_index: Arc<Mutex<Option<u64>>>,
     unwritten_history: Option<Vec<u8>>,
     /// False stands for a command version of release 0.3.0.
     pub has_term_ids: bool,
