@@ -1,6 +1,10 @@
 //! Recovery from the files that a crash or a damaged journal leaves.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    path::{Path, PathBuf},
+};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -9,14 +13,47 @@ use crate::keys::{Table, get_state_range};
 
 type State = BTreeMap<Key, Bytes>;
 
+/// The content of each file, and `None` for each directory, by its relative path.
+type Image = BTreeMap<PathBuf, Option<Vec<u8>>>;
+
+/// Returns `None` if an entry was deleted after it was listed.
+fn read_image(root: &Path) -> Option<Image> {
+    let (mut image, mut directories) = (Image::new(), vec![root.to_owned()]);
+    let mut read_entries = || {
+        while let Some(directory) = directories.pop() {
+            for entry in fs::read_dir(directory)? {
+                let path = entry?.path();
+                let content = (!path.is_dir()).then(|| fs::read(&path)).transpose()?;
+                directories.extend(content.is_none().then(|| path.clone()));
+                image.insert(path.strip_prefix(root).unwrap().to_owned(), content);
+            }
+        }
+        io::Result::Ok(())
+    };
+    match read_entries() {
+        Ok(()) => Some(image),
+        Err(error) if error.kind() == io::ErrorKind::NotFound && root.exists() => None,
+        Err(error) => panic!("cannot read {}: {error}", root.display()),
+    }
+}
+
+/// Copies `source` as it was at one instant, although the index's threads may be changing it.
+///
+/// They never restore an earlier name or content. So two consecutive passes that are equal show the
+/// files as they were between the passes, which is what a killed process would have left.
 pub(super) fn copy_directory(source: &Path, target: &Path) {
-    fs::create_dir_all(target).unwrap();
-    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
-        let target = target.join(entry.file_name());
-        if entry.file_type().unwrap().is_dir() {
-            copy_directory(&entry.path(), &target);
-        } else {
-            fs::copy(entry.path(), target).unwrap();
+    let mut previous = None;
+    let image = loop {
+        match read_image(source) {
+            Some(image) if previous.as_ref() == Some(&image) => break image,
+            image => previous = image,
+        }
+    };
+    // A directory precedes its entries.
+    for (path, content) in image {
+        match content {
+            Some(content) => fs::write(target.join(path), content).unwrap(),
+            None => fs::create_dir(target.join(path)).unwrap(),
         }
     }
 }
