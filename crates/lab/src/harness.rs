@@ -238,19 +238,39 @@ impl Harness {
 
     /// Sends SIGKILL and waits for the exit.
     pub fn kill_node(&self, name: &str) -> Result<()> {
-        self.sample_usage(|node| node.name == name);
+        self.kill_nodes(&[name])
+    }
+
+    /// Sends SIGKILL to all nodes before it waits for the first exit.
+    pub fn kill_nodes(&self, names: &[&str]) -> Result<()> {
+        self.sample_usage(|node| names.contains(&&*node.name));
         self.update_conditions(|conditions| {
-            conditions.crashed_nodes.insert(name.to_owned());
-            conditions.stopped_nodes.insert(name.to_owned())
+            for name in names {
+                conditions.crashed_nodes.insert((*name).to_owned());
+                conditions.stopped_nodes.insert((*name).to_owned());
+            }
         });
-        self.supervise(|supervisor| supervisor.kill_node(name))
+        self.supervise(|supervisor| {
+            for name in names.iter().filter(|name| supervisor.is_running(name)) {
+                supervisor.send_signal(name, Signal::KILL)?;
+            }
+            names.iter().try_for_each(|name| supervisor.kill_node(name))
+        })
     }
 
     /// Kills the node if it is running, and starts it again. It is not ready yet.
     pub fn restart_node(&self, name: &str) -> Result<()> {
-        self.kill_node(name)?;
-        self.update_conditions(|conditions| conditions.stopped_nodes.remove(name));
-        self.supervise(|supervisor| supervisor.restart_node(name))
+        self.restart_nodes(&[name])
+    }
+
+    /// As [`Harness::restart_node`], but the nodes start together, and `cluster.json` is saved once.
+    pub fn restart_nodes(&self, names: &[&str]) -> Result<()> {
+        self.kill_nodes(names)?;
+        for name in names {
+            self.update_conditions(|conditions| conditions.stopped_nodes.remove(*name));
+        }
+        let get_command = |node: &Node| names.contains(&&*node.name).then(|| node.command.clone());
+        self.supervise(|supervisor| supervisor.start_nodes(get_command))
     }
 
     /// Kills the node and empties its data directory.

@@ -82,15 +82,35 @@ impl Injection<'_> {
         }
         let nodes = cluster.nodes.iter();
         let nodes = nodes.filter(|node| names.contains(&node.name) && harness.is_local(node));
-        try_join_all(nodes.map(|node| self.inject_into_node(node))).await
-    }
-
-    async fn inject_into_node(&self, node: &Node) -> Result<FaultRecord> {
-        let Self { harness, fault, .. } = *self;
+        let nodes = Vec::from_iter(nodes);
+        if nodes.is_empty() {
+            return Ok(Vec::new());
+        }
         sleep_until_unix_ms(self.start_unix_ms).await;
         let unix_ms = get_unix_ms();
+        let create_record = |node: &&Node| FaultRecord {
+            fault: Fault {
+                node: node.name.clone(),
+                ..fault.clone()
+            },
+            unix_ms,
+            recovery_s: None,
+        };
+        let mut records = Vec::from_iter(nodes.iter().map(create_record));
+        if fault.action.is_crash() && fault.action != FaultAction::Stop {
+            harness.kill_nodes(&list_names(&nodes))?;
+        }
+        try_join_all(nodes.iter().map(|node| self.inject_into_node(node))).await?;
+        if fault.action.is_crash() && self.undo_unix_ms.is_some() {
+            self.restart_nodes(&nodes, &mut records).await?;
+        }
+        Ok(records)
+    }
+
+    /// Returns at the end of the fault, and leaves a crashed node stopped.
+    async fn inject_into_node(&self, node: &Node) -> Result<()> {
+        let Self { harness, fault, .. } = *self;
         match fault.action {
-            FaultAction::Kill => harness.kill_node(&node.name)?,
             FaultAction::Stop => {
                 harness.terminate_node(&node.name)?;
                 sleep_until_unix_ms(self.undo_unix_ms.unwrap_or(self.end_unix_ms)).await;
@@ -104,9 +124,11 @@ impl Injection<'_> {
             }
             FaultAction::SlowDisk => set_sync_delay(node, fault.get_delay())?,
             FaultAction::StarveCpu => self.throttle_node(node).await?,
-            FaultAction::Cut | FaultAction::SlowLinks | FaultAction::External => {}
+            FaultAction::Kill
+            | FaultAction::Cut
+            | FaultAction::SlowLinks
+            | FaultAction::External => {}
         }
-        let mut recovery_s = None;
         if let Some(undo_unix_ms) = self.undo_unix_ms {
             sleep_until_unix_ms(undo_unix_ms).await;
             match fault.action {
@@ -115,18 +137,8 @@ impl Injection<'_> {
                 FaultAction::Rollback => harness.restore_disk(&node.name)?,
                 _ => {}
             }
-            if fault.action.is_crash() {
-                recovery_s = self.restart_node(node).await?;
-            }
         }
-        Ok(FaultRecord {
-            fault: Fault {
-                node: node.name.clone(),
-                ..fault.clone()
-            },
-            unix_ms,
-            recovery_s,
-        })
+        Ok(())
     }
 
     async fn throttle_node(&self, node: &Node) -> Result<()> {
@@ -140,16 +152,25 @@ impl Injection<'_> {
         Ok(())
     }
 
-    /// Returns the seconds until the node was ready, if that happened during the run.
-    async fn restart_node(&self, node: &Node) -> Result<Option<f64>> {
+    /// Starts `nodes` together, and sets `recovery_s` in the record of each that becomes ready during the run.
+    async fn restart_nodes(&self, nodes: &[&Node], records: &mut [FaultRecord]) -> Result<()> {
         let restarted_at = Instant::now();
-        self.harness.restart_node(&node.name)?;
-        while get_unix_ms() < self.end_unix_ms {
+        self.harness.restart_nodes(&list_names(nodes))?;
+        while get_unix_ms() < self.end_unix_ms
+            && records.iter().any(|record| record.recovery_s.is_none())
+        {
             sleep(READINESS_POLL_INTERVAL).await;
-            if self.harness.is_node_ready(node).await {
-                return Ok(Some(restarted_at.elapsed().as_secs_f64()));
+            // Concurrent probes of hundreds of nodes would take CPU time from their start.
+            for (node, record) in nodes.iter().zip(&mut *records) {
+                if record.recovery_s.is_none() && self.harness.is_node_ready(node).await {
+                    record.recovery_s = Some(restarted_at.elapsed().as_secs_f64());
+                }
             }
         }
-        Ok(None)
+        Ok(())
     }
+}
+
+fn list_names<'a>(nodes: &[&'a Node]) -> Vec<&'a str> {
+    nodes.iter().map(|node| node.name.as_str()).collect()
 }

@@ -220,6 +220,32 @@ async fn equivocation_flood_scenario_leaves_one_proof_and_no_case() {
 }
 
 #[tokio::test]
+async fn nodes_of_one_fault_are_killed_at_one_time_and_all_return() {
+    let directory = TestDirectory::create();
+    let scenario = r#"
+        topology = { groups = 2, signers = 15, coordinators = 2, gateways = 1 }
+        warm_up_s = 0
+        load = { rate = 20, duration_s = 3, timeout_s = 180 }
+        faults = [
+          { at_s = 0.5, node = "coordinators", action = "kill", duration_s = 0.5 },
+          { at_s = 1.5, node = "signers", action = "kill", duration_s = 0.5 },
+        ]
+    "#;
+    fs::write(directory.get_path().join("s.toml"), scenario).unwrap();
+    let report = run_json_command(&directory.get_path(), "run s.toml --dir . --json -").await;
+    assert_eq!(
+        report["figures"]["signed_count"].as_f64(),
+        report["load"]["request_count"].as_f64()
+    );
+    for (at_s, expected_count) in [(0.5, 2), (1.5, 15)] {
+        let records = report["faults"].as_array().unwrap().iter();
+        let records = records.filter(|record| record["fault"]["at_s"] == at_s);
+        let times_ms = Vec::from_iter(records.map(|record| record["unix_ms"].as_u64().unwrap()));
+        assert_eq!(times_ms, vec![times_ms[0]; expected_count]);
+    }
+}
+
+#[tokio::test]
 async fn no_wait_in_the_regions_is_below_its_floor() {
     let arguments = "region-wave --groups 2 --duration-s 3 --set behaviors=[] --set faults=[] \
         --set regions.clients=[2] --set load.release_size=0 --set load.fresh_client_fraction=0.5";
