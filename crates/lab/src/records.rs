@@ -155,6 +155,16 @@ pub fn format_round_id(round_id: &RoundId) -> String {
     format!("{coordinator_key}:{boot_id}:{counter}")
 }
 
+/// The inverse of [`format_round_id`].
+pub fn parse_round_id(text: &str) -> Option<RoundId> {
+    let mut parts = text.split(':');
+    Some(RoundId {
+        coordinator_key: parts.next()?.parse().ok()?,
+        boot_id: parts.next()?.parse().ok()?,
+        counter: parts.next()?.parse().ok()?,
+    })
+}
+
 /// The sink panics if it cannot write: a node that ran on without records would void the check.
 pub fn create_file_sink(records_directory: PathBuf, node_name: String) -> RecordSink {
     let writers = Mutex::new(HashMap::new());

@@ -1,13 +1,14 @@
 //! The time from an offence to its exclusion or ban (T3).
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, HashSet, btree_map::Entry},
     ops::RangeInclusive,
     path::Path,
 };
 
 use anyhow::Result;
 use frostproof::cluster::Cluster;
+use frostproof_protocol::Manifest;
 use frostproof_provision::read_manifest;
 
 use super::Report;
@@ -15,11 +16,13 @@ use crate::{
     directory::RECORDS_DIRECTORY_NAME,
     faults::{FaultAction, FaultRecord},
     load::Percentiles,
-    records::{InjectionRecord, read_records},
+    records::{InjectionRecord, parse_round_id, read_records},
 };
 
 /// The evidence of a round can be lost if its coordinator is removed within this time of it.
 const OUTAGE_MARGIN_MS: u64 = 1000;
+/// A member that is not silent has answered the case this many round trips after the invalid share.
+const ANSWER_ROUND_TRIP_COUNT: f64 = 2.0;
 
 /// Measures from the first invalid share of each (member, group), and from the first equivocation
 /// of each coordinator. An offence that is never punished counts as infinite.
@@ -38,7 +41,11 @@ pub(super) fn add_blame_delays(report: &mut Report, directory: &Path) -> Result<
         equivocated_rounds.insert(&record.round_id);
         ban_starts.entry(node).or_insert(record.unix_ms);
     }
-    let outages = list_coordinator_outages(report, directory)?;
+    let cluster = Cluster::load(directory)?;
+    let manifest = read_manifest(&cluster.manifest)?;
+    let outages = list_coordinator_outages(report, &cluster, &manifest)?;
+    let answer_delay_ms = (ANSWER_ROUND_TRIP_COUNT * report.scenario.round_trip_ms) as u64;
+    let mut silent_round_keys = HashSet::new();
     let (mut exclusion_starts, mut skipped_count) = (BTreeMap::new(), 0);
     for (node, record) in list_injections("invalid_share") {
         let is_concurrent = |(key, unix_ms): &(String, RangeInclusive<u64>)| {
@@ -46,10 +53,11 @@ pub(super) fn add_blame_delays(report: &mut Report, directory: &Path) -> Result<
         };
         if equivocated_rounds.contains(&record.round_id) || outages.iter().any(is_concurrent) {
             skipped_count += 1;
-        } else {
-            exclusion_starts
-                .entry((node, &*record.group))
-                .or_insert(record.unix_ms);
+        } else if let Entry::Vacant(entry) = exclusion_starts.entry((node, &*record.group)) {
+            if has_silent_member(node, record, &manifest, &report.faults, answer_delay_ms) {
+                silent_round_keys.insert(*entry.key());
+            }
+            entry.insert(record.unix_ms);
         }
     }
 
@@ -62,6 +70,13 @@ pub(super) fn add_blame_delays(report: &mut Report, directory: &Path) -> Result<
     let exclusion_ends =
         (exclusions.iter()).map(|item| ((&*item.member, &*item.group), item.excluded_at_unix_ms));
     let ban_ends = (equivocations.iter()).map(|item| (&*item.coordinator, item.banned_at_unix_ms));
+    for (name, is_silent) in [("silent_round", true), ("responsive_round", false)] {
+        let mut starts_ms = exclusion_starts.clone();
+        starts_ms.retain(|key, _| silent_round_keys.contains(key) == is_silent);
+        let delays_ms = compute_delays(starts_ms, exclusion_ends.clone());
+        let percentiles = Percentiles::from_iter(delays_ms);
+        figures.insert_percentiles(&format!("{name}_exclusion_delay"), percentiles);
+    }
     let delays_ms = compute_delays(exclusion_starts, exclusion_ends).into_iter();
     let finite_delays_ms = delays_ms.clone().filter(|delay_ms| delay_ms.is_finite());
     figures.insert_percentiles("exclusion_delay", delays_ms.collect());
@@ -79,20 +94,52 @@ pub(super) fn add_blame_delays(report: &mut Report, directory: &Path) -> Result<
     Ok(())
 }
 
+/// Returns whether the round of `share` selected a member other than `cheater` that was paused,
+/// stopped or cut off within `answer_delay_ms` of it. The exclusion waits for that member's objection
+/// (`journal/decisions/bound-rounds.md`). The round ids of release 0.3.0 name no members.
+fn has_silent_member(
+    cheater: &str,
+    share: &InjectionRecord,
+    manifest: &Manifest,
+    faults: &[FaultRecord],
+    answer_delay_ms: u64,
+) -> bool {
+    let Some(group) = manifest.get_group(&share.group) else {
+        return false;
+    };
+    let member_mask = parse_round_id(&share.round_id).and_then(|id| id.get_bound_mask(group));
+    let is_selected = |node: &str| {
+        let index = group.member_names.iter().position(|name| **name == *node);
+        (index.zip(member_mask)).is_some_and(|(index, mask)| mask >> index & 1 == 1)
+    };
+    faults.iter().any(|FaultRecord { fault, unix_ms, .. }| {
+        let is_silencing = match fault.action {
+            FaultAction::Pause => true,
+            FaultAction::Cut => fault.peers.is_empty(),
+            action => action.is_crash(),
+        };
+        let duration_ms = (1000.0 * fault.duration_s.unwrap_or(f64::INFINITY)) as u64;
+        is_silencing
+            && *unix_ms <= share.unix_ms + answer_delay_ms
+            && share.unix_ms < unix_ms.saturating_add(duration_ms)
+            && fault.node != cheater
+            && is_selected(&fault.node)
+    })
+}
+
 /// Returns the key, in hex, and the interval of each outage and ban of a coordinator.
 fn list_coordinator_outages(
     report: &Report,
-    directory: &Path,
+    cluster: &Cluster,
+    manifest: &Manifest,
 ) -> Result<Vec<(String, RangeInclusive<u64>)>> {
-    let cluster = Cluster::load(directory)?;
-    let manifest = read_manifest(&cluster.manifest)?;
     let mut outages = Vec::from_iter(report.equivocations.iter().map(|ban| {
         let interval = add_margins(ban.banned_at_unix_ms);
         (ban.coordinator.to_string(), interval)
     }));
     for record in &report.faults {
         if let Some(interval) = compute_outage_interval(record) {
-            let names = record.fault.list_possible_nodes(&cluster)?;
+            let names = record.fault.list_possible_nodes(cluster)?;
             outages.extend(names.into_iter().map(|name| (name, interval.clone())));
         }
     }
@@ -135,8 +182,51 @@ fn compute_delays<K: Ord>(
 
 #[cfg(test)]
 mod tests {
+    use frostproof_evidence::fixture::Fixture;
+    use frostproof_protocol::RoundId;
+
     use super::*;
-    use crate::faults::Fault;
+    use crate::{faults::Fault, records::format_round_id};
+
+    #[test]
+    fn round_is_silent_only_if_another_selected_member_has_a_fault_before_its_answer() {
+        let fixture = Fixture::new(1, 15, 10, 15);
+        let round = fixture.create_round("group-0", 0..10, b"m", 0);
+        let (group, mut round_id) = (&round.group, round.package.round_id);
+        round_id.counter = RoundId::MIN_BOUND_COUNTER;
+        let share = InjectionRecord {
+            unix_ms: 10_000,
+            group: group.get_id().clone(),
+            request_id: round.package.request_id,
+            round_id: format_round_id(&round_id.bind_members(group, (1 << 10) - 1)),
+            behavior: "invalid_share".to_owned(),
+        };
+        for (member, action, unix_ms, duration_s, expected) in [
+            (9, FaultAction::Pause, 9_001, Some(1.0), true),
+            (9, FaultAction::Pause, 9_000, Some(1.0), false),
+            (9, FaultAction::Pause, 10_160, Some(1.0), true),
+            (9, FaultAction::Pause, 10_161, Some(1.0), false),
+            (9, FaultAction::Kill, 5_000, None, true),
+            (9, FaultAction::SlowDisk, 5_000, None, false),
+            (10, FaultAction::Pause, 5_000, None, false),
+            (0, FaultAction::Pause, 5_000, None, false),
+        ] {
+            let fault = Fault {
+                node: group.member_names[member].to_string(),
+                action,
+                duration_s,
+                ..Fault::default()
+            };
+            let faults = [FaultRecord {
+                fault,
+                unix_ms,
+                recovery_s: None,
+            }];
+            let cheater = &group.member_names[0];
+            let is_silent = has_silent_member(cheater, &share, &fixture.manifest, &faults, 160);
+            assert_eq!(is_silent, expected, "{faults:?}");
+        }
+    }
 
     #[test]
     fn outage_covers_only_the_moment_at_which_a_coordinator_is_lost() {
