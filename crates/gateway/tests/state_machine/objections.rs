@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use frostproof_evidence::{fixture::FixtureRound, verify_equivocation, verify_exclusion};
+use frostproof_gateway::Output;
 use frostproof_protocol::*;
 
 use crate::{
@@ -166,6 +167,27 @@ fn holder_that_reconnects_late_stops_an_exclusion_on_stored_accusations() {
     harness.advance_clock(20_000);
     assert_eq!(get_exclusion_count(&harness), 0);
     assert_eq!(harness.reader.get_open_case_count(), 0);
+}
+
+/// An unanswered ping routes the member through a follower, so that it can still object (P6).
+#[test]
+fn leader_with_stored_accusations_pings_the_silent_member_unless_six_members_have_answered_it() {
+    for (answer_count, expected_members) in [(1, &[14][..]), (5, &[14]), (6, &[])] {
+        let mut harness = Harness::new();
+        let (round, proof) = open_case(&mut harness);
+        harness.advance_clock(1000);
+        harness.change_leader();
+        send_accusations(&mut harness, &round, &proof, 1..1 + answer_count);
+        harness.outputs.clear();
+        harness.advance_clock(OBJECTION_TIMEOUT_MS - 1);
+        let pinged_members = Vec::from_iter(harness.outputs.iter().filter_map(|output| {
+            let Output::SendToSigner(key, wire::GatewayToSigner::Ping) = output else {
+                return None;
+            };
+            Some(round.group.descriptor.find_operator(key)?.0)
+        }));
+        assert_eq!(pinged_members, expected_members, "{answer_count} answers");
+    }
 }
 
 #[test]
