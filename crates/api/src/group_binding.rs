@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use frostproof_protocol::{Group, Manifest};
+use frostproof_protocol::{Group, Manifest, MemberMask};
 use frostproof_provision::summarize_names;
 use frostproof_store::{GroupBinding, RequestStatus, StoreReader};
 
@@ -86,11 +86,11 @@ pub(crate) fn check_group_ready(
     manifest: &Manifest,
     reader: &StoreReader,
     group: &Group,
-) -> Result<u64, Problem> {
+) -> Result<MemberMask, Problem> {
     let enrollment = reader.get_group_enrollment(manifest, group)?;
     let count = match enrollment.missing_count {
         0 => return Ok(enrollment.unenrolled_mask),
-        count if count == enrollment.unenrolled_mask.count_ones() as usize => String::new(),
+        count if count == enrollment.unenrolled_mask.len() => String::new(),
         count => format!("{count} of "),
     };
     let names = summarize_names(enrollment.iter_unenrolled_names(group)).unwrap_or_default();

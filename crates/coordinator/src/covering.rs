@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use frostproof_flow::Timers;
 use frostproof_node::TokenBucket;
+use frostproof_protocol::MemberMask;
 
 use crate::{
     ExtraSets, SchedulingConfig,
@@ -28,7 +29,7 @@ pub struct Covering {
     /// The unit of queueing delays. A machine that delays replies by two has no spare capacity.
     min_timeout_margin: Duration,
     /// Each has a request's serial number, and the members that should have answered by then.
-    pub rechecks: Timers<(u64, u64)>,
+    pub rechecks: Timers<(u64, MemberMask)>,
 }
 
 impl Covering {
@@ -52,7 +53,7 @@ impl Covering {
         now: Duration,
         serial: u64,
         candidates: &Candidates,
-        common_mask: u64,
+        common_mask: MemberMask,
         min_gain: Duration,
     ) {
         let timeouts = candidates.iter_masked(common_mask).map(|item| item.timeout);
@@ -61,7 +62,7 @@ impl Covering {
             & candidates.build_mask(|candidate| {
                 2 * candidate.round_trip < delay && needs_recheck(candidate, min_gain)
             });
-        if mask != 0 {
+        if !mask.is_empty() {
             self.rechecks.set((serial, mask), now + delay);
         }
     }
@@ -73,7 +74,7 @@ impl Covering {
         now: Duration,
         serial: u64,
         candidates: &Candidates,
-        selected_mask: u64,
+        selected_mask: MemberMask,
         margin: Duration,
         min_gain: Duration,
     ) {
@@ -82,7 +83,7 @@ impl Covering {
             .map(|item| item.latency);
         let delay = latencies.max().unwrap_or_default() + margin / RECHECK_DIVISOR;
         let mask = selected_mask & candidates.build_mask(|item| needs_recheck(item, min_gain));
-        if mask != 0 {
+        if !mask.is_empty() {
             self.rechecks.set((serial, mask), now + delay);
         }
     }
@@ -119,9 +120,9 @@ fn needs_recheck(candidate: &Candidate, min_gain: Duration) -> bool {
 /// least `min_gain`. `common_mask` has the members of every set so far.
 pub fn select_extra_set(
     candidates: &mut Candidates,
-    common_mask: u64,
+    common_mask: MemberMask,
     min_gain: Duration,
-) -> Option<u64> {
+) -> Option<MemberMask> {
     // A retry would take a timeout and the best spare member. A set must save half of that timeout.
     let (best_set, spare_members) = candidates.members.split_at_checked(candidates.threshold)?;
     let retry_members = best_set.iter().chain(spare_members.first());
@@ -131,6 +132,6 @@ pub fn select_extra_set(
     (candidates.members).sort_by_key(|candidate| candidate.expected_stall_delay);
     let mask = candidates.fill_set([idle_mask & !common_mask, idle_mask & common_mask])?;
     let omitted_mask = common_mask & !mask;
-    (omitted_mask != 0 && candidates.sum_expected_stall_delays(omitted_mask) >= min_gain)
+    (!omitted_mask.is_empty() && candidates.sum_expected_stall_delays(omitted_mask) >= min_gain)
         .then_some(mask)
 }

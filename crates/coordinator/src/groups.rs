@@ -7,7 +7,7 @@ use std::{
 };
 
 use frostproof_frost::SignatureVerifier;
-use frostproof_protocol::{Group, Hash, Manifest, MemberIndex};
+use frostproof_protocol::{Group, Hash, Manifest, MemberIndex, MemberMask};
 
 use crate::signers::Signers;
 
@@ -17,7 +17,7 @@ pub type GroupVerifier = OnceLock<Option<Box<SignatureVerifier>>>;
 pub struct GroupState {
     pub group: Arc<Group>,
     pub verifier: Arc<GroupVerifier>,
-    pub excluded_mask: u64,
+    pub excluded_mask: MemberMask,
     /// By member index.
     signer_indices: Vec<usize>,
 }
@@ -68,7 +68,7 @@ impl Groups {
                     self.groups.push(GroupState {
                         group: group.clone(),
                         verifier: Arc::default(),
-                        excluded_mask: 0,
+                        excluded_mask: MemberMask::EMPTY,
                         signer_indices: (group.descriptor.members.iter())
                             .map(|member| {
                                 signers
@@ -101,7 +101,9 @@ impl Groups {
         signers: &mut Signers,
     ) {
         if let Some(signer_index) = self.find_signer_index(&descriptor_hash, member) {
-            self.groups[self.indices[&descriptor_hash]].excluded_mask |= 1 << member;
+            self.groups[self.indices[&descriptor_hash]]
+                .excluded_mask
+                .insert(member);
             signers.mark_cheater(signer_index);
         } else {
             self.unresolved_exclusions.insert((descriptor_hash, member));

@@ -6,13 +6,12 @@ use frostproof_flow::{Cost, ROUND_COST, compute_cost};
 use frostproof_frost::{
     AggregationInput, MessageSigner, SignatureVerifier, aggregate_rounds, validate_commitment,
 };
-use frostproof_protocol::{MemberIndex, ShareEnvelope, Signature, Signed};
+use frostproof_protocol::{MemberIndex, MemberMask, ShareEnvelope, Signature, Signed};
 
 use crate::{
     PreparedRound, RoundInput,
     blame::{Findings, ShareCheck},
     groups::GroupVerifier,
-    member_mask::build_mask,
 };
 
 pub(crate) type MemberEnvelope = (MemberIndex, Signed<ShareEnvelope>);
@@ -38,7 +37,7 @@ pub struct JobResult {
 #[derive(Debug)]
 pub(crate) enum Outcome {
     /// The error has the members whose commitments do not decode.
-    Prepared(Result<Arc<PreparedRound>, u64>),
+    Prepared(Result<Arc<PreparedRound>, MemberMask>),
     /// `None` if the joint signature does not verify.
     Aggregated(Option<Signature>),
     SharesChecked(Findings),
@@ -116,9 +115,9 @@ fn get_verifier<'a>(
 }
 
 /// Returns the mask of the members whose commitments do not decode.
-fn find_invalid_members(input: &RoundInput) -> u64 {
+fn find_invalid_members(input: &RoundInput) -> MemberMask {
     let entries = input.commitments.iter();
-    build_mask(
+    MemberMask::from_iter(
         entries
             .filter(|entry| validate_commitment(&entry.1).is_err())
             .map(|entry| entry.0),

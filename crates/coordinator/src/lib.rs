@@ -24,7 +24,6 @@ mod groups;
 mod hooks;
 mod job;
 mod machine;
-mod member_mask;
 mod message;
 mod metrics;
 mod omissions;

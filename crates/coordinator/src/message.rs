@@ -1,7 +1,7 @@
 //! The inputs and outputs of the state machine. Peers are identified by their public keys.
 
 use frostproof_protocol::{
-    BootId, Hash, MemberIndex, PublicKey, RequestId, RoundId,
+    BootId, Hash, MemberIndex, MemberMask, PublicKey, RequestId, RoundId,
     wire::{CoordinatorToGateway, CoordinatorToSigner, GatewayToCoordinator, SignerToCoordinator},
 };
 
@@ -47,10 +47,10 @@ pub enum Event {
         request_id: RequestId,
         descriptor_hash: Hash,
         round_id: RoundId,
-        selected_mask: u64,
+        selected_mask: MemberMask,
         /// The members that are connected and responsive, and have not failed this request. The
         /// history checker decides from it whether S2 required a proven cheater.
-        usable_mask: u64,
+        usable_mask: MemberMask,
         kind: AttemptKind,
     },
     /// B1 holds for the envelope of `member`.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use frostproof_flow::SizeClass;
 use frostproof_protocol::{
-    PublicKey,
+    MemberMask, PublicKey,
     wire::{CoordinatorToSigner, MAX_BATCH_ROUND_COUNT, RoundBatch, SignRequest, TrafficClass},
 };
 
@@ -13,7 +13,7 @@ use crate::{Output, attempts::Attempt, signers::Signers};
 struct Batch {
     group_index: usize,
     class: TrafficClass,
-    member_mask: u64,
+    member_mask: MemberMask,
     keys: Vec<PublicKey>,
     rounds: Vec<SignRequest>,
 }

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use frostproof_protocol::MemberIndex;
+use frostproof_protocol::{MemberIndex, MemberMask};
 use rand::{Rng, RngExt};
 
 use crate::{
     attempts::{LARGE_PACKAGE_COST, Progress},
     groups::GroupState,
-    member_mask::{build_mask, has_member},
     requests::Request,
     signers::{MAX_MEASURED_TIMEOUT, Signers, SilenceClass},
 };
@@ -81,7 +80,7 @@ impl Candidates {
         request: &Request,
         progress: &Progress,
         has_backlog: bool,
-        omitted_mask: u64,
+        omitted_mask: MemberMask,
         rng: &mut impl Rng,
     ) -> Self {
         let (margin, threshold) = (
@@ -95,20 +94,20 @@ impl Candidates {
             // P4: only a leader knows whether a cheater is still a member, and it repeats the dispatch.
             // It cannot know of a share that still awaits its check.
             if signer.is_cheater()
-                && (request.is_spoiled_by(member) || has_member(progress.suspected_mask, member))
+                && (request.is_spoiled_by(member) || progress.suspected_mask.contains(member))
             {
                 return None;
             }
             let link = signer
                 .get_ready_link()
-                .filter(|_| !has_member(barred_mask, member))?;
+                .filter(|_| !barred_mask.contains(member))?;
             let (health, has_capacity) = (
                 signer.get_health(now),
                 link.has_capacity(request.class, request.get_size_class(), has_backlog),
             );
             // Waiting stops the group's queue. So nothing waits for a member that makes no progress,
             // and a retry does not wait for a member that the requests behind it may not need.
-            let worst_awaited_health = if failed_mask == 0 {
+            let worst_awaited_health = if failed_mask.is_empty() {
                 Health::Demoted
             } else {
                 Health::Healthy
@@ -119,7 +118,7 @@ impl Candidates {
             let (latency, timeout) = (link.latency.get_latency(), link.latency.get_timeout(margin));
             // Members rotate unless their latencies differ by more than noise. One that has just
             // answered is the least likely to stall.
-            let fraction = if has_member(request.answered_mask, member) {
+            let fraction = if request.answered_mask.contains(member) {
                 0.0
             } else {
                 rng.random_range(0.0..0.5)
@@ -134,7 +133,7 @@ impl Candidates {
             Some(Candidate {
                 member,
                 rank: Rank {
-                    failure_count: if has_member(failed_mask, member) {
+                    failure_count: if failed_mask.contains(member) {
                         request.get_failure_count(member).max(1)
                     } else {
                         0
@@ -172,20 +171,20 @@ impl Candidates {
         Self { members, threshold }
     }
 
-    pub fn iter_masked(&self, mask: u64) -> impl Iterator<Item = &Candidate> {
+    pub fn iter_masked(&self, mask: MemberMask) -> impl Iterator<Item = &Candidate> {
         self.members
             .iter()
-            .filter(move |candidate| has_member(mask, candidate.member))
+            .filter(move |candidate| mask.contains(candidate.member))
     }
 
-    pub fn sum_expected_stall_delays(&self, mask: u64) -> Duration {
+    pub fn sum_expected_stall_delays(&self, mask: MemberMask) -> Duration {
         (self.iter_masked(mask))
             .map(|candidate| candidate.expected_stall_delay)
             .sum()
     }
 
-    pub fn build_mask(&self, is_included: impl Fn(&Candidate) -> bool) -> u64 {
-        build_mask(
+    pub fn build_mask(&self, is_included: impl Fn(&Candidate) -> bool) -> MemberMask {
+        MemberMask::from_iter(
             self.members
                 .iter()
                 .filter(|item| is_included(item))
@@ -195,7 +194,7 @@ impl Candidates {
 
     /// Returns the best t members of `available_mask`. If a set needs others, returns the members
     /// to wait for. There must be t candidates.
-    pub fn select_set(&self, available_mask: u64) -> Result<u64, u64> {
+    pub fn select_set(&self, available_mask: MemberMask) -> Result<MemberMask, MemberMask> {
         let worst_rank = self.members[self.threshold - 1].rank;
         let eligible_mask = self.build_mask(|candidate| candidate.rank <= worst_rank);
         self.fill_set([eligible_mask & available_mask])
@@ -203,13 +202,13 @@ impl Candidates {
     }
 
     /// Returns t members, taken from the best of each of the disjoint `masks` in turn.
-    pub fn fill_set(&self, masks: impl IntoIterator<Item = u64>) -> Option<u64> {
+    pub fn fill_set(&self, masks: impl IntoIterator<Item = MemberMask>) -> Option<MemberMask> {
         let members = masks.into_iter().flat_map(|mask| self.iter_masked(mask));
-        let mask = build_mask(
+        let mask = MemberMask::from_iter(
             members
                 .take(self.threshold)
                 .map(|candidate| candidate.member),
         );
-        (mask.count_ones() as usize == self.threshold).then_some(mask)
+        (mask.len() == self.threshold).then_some(mask)
     }
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use frostproof_protocol::{
-    Hash, PublicKey,
+    Hash, MemberMask, PublicKey,
     wire::{GatewayToCoordinator, GatewayToSigner, MAX_EVIDENCE_FETCH_COUNT},
 };
 use frostproof_store::{BanRecord, ExclusionRecord};
@@ -83,7 +83,7 @@ impl Announcements {
             .get_group_by_hash(&record.key.descriptor_hash)
         {
             context.send_document(
-                context.list_connected_members(group, 0),
+                context.list_connected_members(group, MemberMask::EMPTY),
                 name_exclusion(&record),
             );
         }

@@ -8,7 +8,7 @@ use std::{
 
 use frostproof_flow::PING_TIMEOUT;
 use frostproof_protocol::{
-    Group, Hash, Manifest, PublicKey, RequestId, SigningKey,
+    Group, Hash, Manifest, MemberMask, PublicKey, RequestId, SigningKey,
     wire::{GatewayToCoordinator, GatewayToSigner, TrafficClass, encode_message},
 };
 use frostproof_store::{Command, Outcome, RefusalCode, RequestResult, StoreReader};
@@ -59,7 +59,7 @@ pub(crate) struct Context {
     pub(crate) ping_times: HashMap<PublicKey, Duration>,
     pub(crate) omissions: Omissions,
     pub(crate) job_tokens: JobTokens,
-    pub(crate) excluded_masks: HashMap<Hash, u64>,
+    pub(crate) excluded_masks: HashMap<Hash, MemberMask>,
     /// Includes bans that are proven but not committed yet.
     pub(crate) banned_coordinators: HashSet<PublicKey>,
 }
@@ -164,27 +164,27 @@ impl Context {
         }
     }
 
-    /// Returns the operator keys of the connected members whose bit in `skipped_mask` is clear.
+    /// Returns the operator keys of the connected members that are not in `skipped_mask`.
     pub(crate) fn list_connected_members(
         &self,
         group: &Group,
-        skipped_mask: u64,
+        skipped_mask: MemberMask,
     ) -> Vec<PublicKey> {
         group
             .descriptor
             .iter_members()
             .filter(|(index, member)| {
-                skipped_mask >> index & 1 == 0
+                !skipped_mask.contains(*index)
                     && self.connected_signers.contains(&member.operator_key)
             })
             .map(|(_, member)| member.operator_key)
             .collect()
     }
 
-    pub(crate) fn get_excluded_mask(&self, descriptor_hash: &Hash) -> u64 {
+    pub(crate) fn get_excluded_mask(&self, descriptor_hash: &Hash) -> MemberMask {
         self.excluded_masks
             .get(descriptor_hash)
             .copied()
-            .unwrap_or(0)
+            .unwrap_or_default()
     }
 }

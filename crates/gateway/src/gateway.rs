@@ -7,7 +7,7 @@ use std::{
 };
 
 use frostproof_protocol::{
-    Hash, Manifest, Name, PublicKey, Role, SignerEntry, SigningKey,
+    Hash, Manifest, MemberMask, Name, PublicKey, Role, SignerEntry, SigningKey,
     wire::{
         CoordinatorToGateway, DeclineReason, GatewayToCoordinator, SignedRequest, SignerToGateway,
     },
@@ -166,10 +166,11 @@ impl Gateway {
                 }
             }
             StoreEvent::Excluded(record) => {
-                *context
+                context
                     .excluded_masks
                     .entry(record.key.descriptor_hash)
-                    .or_default() |= 1 << record.key.member;
+                    .or_default()
+                    .insert(record.key.member);
                 for request_id in self.blame.handle_exclusion(context, record.key) {
                     self.dispatcher.release_hold(context, request_id);
                 }
@@ -326,10 +327,13 @@ impl Gateway {
             } => {
                 (self.dispatcher).handle_relayed_status(context, index, &operator_key, &status);
             }
-            CoordinatorToGateway::Unable { request_id } => {
-                self.dispatcher
-                    .handle_blocked(context, index, request_id, 0, u64::MAX)
-            }
+            CoordinatorToGateway::Unable { request_id } => self.dispatcher.handle_blocked(
+                context,
+                index,
+                request_id,
+                MemberMask::EMPTY,
+                !MemberMask::EMPTY,
+            ),
             CoordinatorToGateway::Blocked {
                 request_id,
                 offline_mask,

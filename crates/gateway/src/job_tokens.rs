@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use frostproof_protocol::{Hash, Name, PublicKey, wire::GatewayToSigner};
+use frostproof_protocol::{Hash, MemberMask, Name, PublicKey, wire::GatewayToSigner};
 use frostproof_store::{JobRecord, RequestHeader};
 
 use crate::{Output, context::Context};
@@ -61,7 +61,7 @@ impl Context {
             && let Some(group) = self.manifest.get_group(&header.group)
         {
             let message = GatewayToSigner::JobToken(Arc::new(job.record.token.clone()));
-            for key in self.list_connected_members(group, 0) {
+            for key in self.list_connected_members(group, MemberMask::EMPTY) {
                 self.outputs
                     .push_back(Output::SendToSigner(key, message.clone()));
             }

@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 
 use frostproof_protocol::{
-    Group, Hash, PublicKey,
+    Group, Hash, MemberMask, PublicKey,
     wire::{DispatchBatch, GatewayToCoordinator},
 };
 use frostproof_store::MemberKey;
@@ -15,14 +15,16 @@ use crate::context::Context;
 pub(crate) struct Omissions {
     /// By descriptor hash, the members whose returned exclusions wait for an enrollment. The signers
     /// that hold such a bundle decline every package that lists its accused.
-    unrecorded_masks: HashMap<Hash, u64>,
+    unrecorded_masks: HashMap<Hash, MemberMask>,
     /// By coordinator and descriptor hash. A missing entry is 0.
-    announced_masks: HashMap<PublicKey, HashMap<Hash, u64>>,
+    announced_masks: HashMap<PublicKey, HashMap<Hash, MemberMask>>,
 }
 
 impl Omissions {
     pub(crate) fn add_unrecorded_exclusion(&mut self, accused: MemberKey) {
-        *(self.unrecorded_masks.entry(accused.descriptor_hash)).or_default() |= 1 << accused.member;
+        (self.unrecorded_masks.entry(accused.descriptor_hash))
+            .or_default()
+            .insert(accused.member);
     }
 
     /// Call this with each `Leader` message.
@@ -33,24 +35,24 @@ impl Omissions {
 
 impl Context {
     /// Counts nobody as enrolled while the store is unreadable.
-    pub(crate) fn get_unenrolled_mask(&self, group: &Group) -> u64 {
+    pub(crate) fn get_unenrolled_mask(&self, group: &Group) -> MemberMask {
         (self.reader.get_unenrolled_mask(&self.manifest, group)).unwrap_or_else(|error| {
             tracing::warn!(group = %group.get_id(), %error, "cannot read the enrollments");
             group.descriptor.get_member_mask()
         })
     }
 
-    pub(crate) fn get_omitted_mask(&self, group: &Group) -> u64 {
+    pub(crate) fn get_omitted_mask(&self, group: &Group) -> MemberMask {
         let unrecorded_mask = self.omissions.unrecorded_masks.get(&group.descriptor_hash);
-        self.get_unenrolled_mask(group) | unrecorded_mask.unwrap_or(&0)
+        self.get_unenrolled_mask(group) | unrecorded_mask.copied().unwrap_or_default()
     }
 
     pub(crate) fn send_dispatch(&mut self, key: PublicKey, batch: DispatchBatch) {
         let descriptor_hash = batch.descriptor_hash;
         let member_mask = (self.manifest.get_group_by_hash(&descriptor_hash))
-            .map_or(0, |group| self.get_omitted_mask(group));
+            .map_or(MemberMask::EMPTY, |group| self.get_omitted_mask(group));
         let masks = self.omissions.announced_masks.entry(key).or_default();
-        if *masks.get(&descriptor_hash).unwrap_or(&0) != member_mask {
+        if masks.get(&descriptor_hash).copied().unwrap_or_default() != member_mask {
             masks.insert(descriptor_hash, member_mask);
             let message = GatewayToCoordinator::OmitMembers {
                 descriptor_hash,

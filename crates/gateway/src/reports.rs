@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use frostproof_flow::{WIDE_AREA_ROUND_TRIP, compute_reconnect_time};
 use frostproof_protocol::{
-    MAX_MEMBER_COUNT, MemberIndex, Name, PublicKey,
+    MAX_MEMBER_COUNT, MemberIndex, MemberMask, Name, PublicKey,
     wire::{CoordinatorToGateway, DeclineReason, MAX_SLOW_SIGNER_COUNT, SlowSigner},
 };
 use frostproof_store::{ClusterView, CoordinatorView, Outage, OutageKind, SlowSignerView};
@@ -44,7 +44,7 @@ struct CoordinatorReport {
 struct FailureReport {
     sender: PublicKey,
     received_at: Duration,
-    masks: [(OutageKind, u64); 3],
+    masks: [(OutageKind, MemberMask); 3],
     decline_reasons: Vec<(MemberIndex, DeclineReason)>,
 }
 
@@ -93,7 +93,13 @@ impl Reports {
                     return;
                 };
                 coordinator.rejection_times.remove(&request.header.group);
-                let filter_absence = |mask: u64| if may_lack_links { 0 } else { mask };
+                let filter_absence = |mask: MemberMask| {
+                    if may_lack_links {
+                        MemberMask::EMPTY
+                    } else {
+                        mask
+                    }
+                };
                 let report = FailureReport {
                     sender,
                     received_at: now,
@@ -205,10 +211,7 @@ impl Reports {
         let outages = (group.descriptor.iter_members())
             .filter(|(_, member)| context.is_signer_reachable(&member.operator_key))
             .filter_map(|(index, _)| {
-                let &(state, _) = report
-                    .masks
-                    .iter()
-                    .find(|(_, mask)| mask >> index & 1 == 1)?;
+                let &(state, _) = report.masks.iter().find(|(_, mask)| mask.contains(index))?;
                 let transient = report
                     .decline_reasons
                     .iter()

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use frostproof_protocol::{Group, Name};
+use frostproof_protocol::{Group, MemberMask, Name};
 use frostproof_store::{ClusterView, OutageKind, SpareChange, SpareReport, Unavailability};
 
 /// An outage, and its end, count once they have lasted this long. So a signer's restart and an election
@@ -79,13 +79,13 @@ impl SettledOutages {
     pub fn create_report(
         &self,
         group: &Group,
-        excluded_mask: u64,
-        reported_mask: u64,
-        get_unenrolled_mask: impl Fn() -> u64,
+        excluded_mask: MemberMask,
+        reported_mask: MemberMask,
+        get_unenrolled_mask: impl Fn() -> MemberMask,
     ) -> Option<SpareReport> {
         let mut differences = Vec::new();
         for (index, member) in group.member_names.iter().enumerate() {
-            let has_member = |mask: u64| mask >> index & 1 == 1;
+            let has_member = |mask: MemberMask| mask.contains(index);
             let outages = self.outages.get(member).map_or([None; 2], |outages| {
                 [None, Some(group.get_id().clone())].map(|key| outages.get(&key).copied())
             });
@@ -111,7 +111,10 @@ impl SettledOutages {
         differences.sort_by_key(|(_, cause)| cause.is_some());
         let (mut unavailable_mask, unenrolled_mask) = (reported_mask, get_unenrolled_mask());
         let create_change = |(index, cause): (usize, _)| {
-            unavailable_mask ^= 1 << index;
+            match reported_mask.contains(index) {
+                true => unavailable_mask.remove(index),
+                false => unavailable_mask.insert(index),
+            }
             SpareChange {
                 member: group.member_names[index].clone(),
                 cause,
@@ -127,9 +130,9 @@ impl SettledOutages {
     }
 }
 
-pub fn count_spare_members(group: &Group, unavailable_mask: u64) -> i32 {
+pub fn count_spare_members(group: &Group, unavailable_mask: MemberMask) -> i32 {
     group.member_names.len() as i32
-        - unavailable_mask.count_ones() as i32
+        - unavailable_mask.len() as i32
         - i32::from(group.entry.threshold)
 }
 
@@ -192,7 +195,7 @@ mod tests {
                 (21, &[], &[], 1 << 3 | 1, &[(4, None, 3)]),
             ],
         ];
-        let mut reported_mask = 0;
+        let mut reported_mask = MemberMask::EMPTY;
         for steps in terms {
             let mut tracker = OutageTracker::new(Duration::ZERO);
             for &(seconds, offline, declining, excluded_mask, expected) in steps {
@@ -212,7 +215,12 @@ mod tests {
                     ..ClusterView::default()
                 };
                 let outages = tracker.observe_view(&view, Duration::from_secs(seconds));
-                let report = outages.create_report(group, excluded_mask, reported_mask, || 0);
+                let report = outages.create_report(
+                    group,
+                    MemberMask::from_bits(excluded_mask),
+                    reported_mask,
+                    MemberMask::default,
+                );
                 reported_mask = report
                     .as_ref()
                     .map_or(reported_mask, |report| report.unavailable_mask);

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use frostproof_protocol::{Hash, Name, Point, RequestId, RoundId};
+use frostproof_protocol::{Hash, MemberMask, Name, Point, RequestId, RoundId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::json_lines::{JsonLinesWriter, read_json_lines};
@@ -49,7 +49,7 @@ pub struct AttemptRecord {
     pub round_id: String,
     pub members: Vec<Name>,
     /// Bit i is set if member index i was connected and had not failed this request.
-    pub usable_mask: u64,
+    pub usable_mask: MemberMask,
     /// `first`, `extra`, `retry`, `fallback` or `probe`.
     pub kind: String,
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Canonical, Hash, Identifier, Name, Point, PublicKey};
+use crate::{Canonical, Hash, Identifier, MemberMask, Name, Point, PublicKey};
 
 pub const MAX_MEMBER_COUNT: usize = 64;
 
@@ -55,9 +55,9 @@ impl GroupDescriptor {
         usize::from(self.threshold).max(2 * self.get_fault_tolerance() + 1)
     }
 
-    /// Returns the mask of all members, in which bit i is member index i.
-    pub fn get_member_mask(&self) -> u64 {
-        !u64::MAX.unbounded_shl(self.members.len() as u32)
+    /// Returns the mask of all members.
+    pub fn get_member_mask(&self) -> MemberMask {
+        MemberMask::from_bits(!u64::MAX.unbounded_shl(self.members.len() as u32))
     }
 
     pub fn find_member(&self, identifier: &Identifier) -> Option<(MemberIndex, &Member)> {

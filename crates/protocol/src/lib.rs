@@ -15,6 +15,7 @@ mod descriptor;
 mod encoding;
 pub mod json;
 mod manifest;
+mod member_mask;
 mod names;
 mod package_builder;
 mod parallel;
@@ -38,6 +39,7 @@ pub use manifest::{
     GroupEntry, MANIFEST_VERSION, Manifest, ManifestDocument, ManifestError, MemberEntry, Peer,
     Record, RequesterEntry, Role, SignerEntry,
 };
+pub use member_mask::MemberMask;
 pub use names::{Name, NameError};
 pub use package_builder::PackageBuilder;
 pub use parallel::map_in_parallel;

@@ -5,8 +5,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BootId, Canonical, Group, Hash, Identifier, Point, PublicKey, RequestId, ScalarBytes,
-    json::base64_bytes,
+    BootId, Canonical, Group, Hash, Identifier, MemberMask, Point, PublicKey, RequestId,
+    ScalarBytes, json::base64_bytes,
 };
 
 /// Unique for each attempt. `boot_id` keeps a restarted coordinator from convicting itself.
@@ -41,27 +41,27 @@ impl RoundId {
     /// A coordinator counts from here, and one of release 0.3.0 from 0.
     pub const MIN_BOUND_COUNTER: u64 = 1 << 52;
 
-    /// Keeps the first half of `boot_id`, and replaces the second. Bit i of `member_mask` is member index i.
-    pub fn bind_members(mut self, group: &Group, member_mask: u64) -> Self {
+    /// Keeps the first half of `boot_id`, and replaces the second.
+    pub fn bind_members(mut self, group: &Group, member_mask: MemberMask) -> Self {
         assert!(self.is_bound(), "counter {} is not bound", self.counter);
-        let binding = member_mask ^ get_group_tag(group);
+        let binding = member_mask.to_bits() ^ get_group_tag(group);
         self.boot_id.0[8..].copy_from_slice(&binding.to_le_bytes());
         self
     }
 
     /// Returns the mask of the only t members of `group` for which a signer accepts this id. Returns
     /// `None` if the round is not bound, or not to this group.
-    pub fn get_bound_mask(&self, group: &Group) -> Option<u64> {
+    pub fn get_bound_mask(&self, group: &Group) -> Option<MemberMask> {
         let binding = u64::from_le_bytes(*self.boot_id.0.last_chunk()?);
-        let mask = binding ^ get_group_tag(group);
+        let mask = MemberMask::from_bits(binding ^ get_group_tag(group));
         (self.is_bound()
-            && mask.unbounded_shr(group.signer_indexes.len() as u32) == 0
-            && mask.count_ones() == u32::from(group.entry.threshold))
+            && (mask & !group.descriptor.get_member_mask()).is_empty()
+            && mask.len() == usize::from(group.entry.threshold))
         .then_some(mask)
     }
 
     /// Returns whether a package of this round may list the members of `member_mask`.
-    pub fn allows_members(&self, group: &Group, member_mask: u64) -> bool {
+    pub fn allows_members(&self, group: &Group, member_mask: MemberMask) -> bool {
         !self.is_bound() || self.get_bound_mask(group) == Some(member_mask)
     }
 

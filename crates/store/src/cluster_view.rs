@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt, sync::LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use frostproof_protocol::{Group, Name};
+use frostproof_protocol::{Group, MemberMask, Name};
 use itertools::Itertools;
 use serde::Serialize;
 
@@ -64,8 +64,8 @@ impl fmt::Display for Outage {
 pub struct GroupAvailability<'a> {
     view: &'a ClusterView,
     group: &'a Group,
-    excluded_mask: u64,
-    unenrolled_mask: u64,
+    excluded_mask: MemberMask,
+    unenrolled_mask: MemberMask,
 }
 
 impl ClusterView {
@@ -84,7 +84,7 @@ impl ClusterView {
         &'a self,
         group: &'a Group,
         reader: &StoreReader,
-        unenrolled_mask: u64,
+        unenrolled_mask: MemberMask,
     ) -> GroupAvailability<'a> {
         GroupAvailability {
             view: self,
@@ -114,7 +114,7 @@ impl GroupAvailability<'_> {
             })
         });
         let masks = [self.group.retired_member_mask, self.unenrolled_mask];
-        if let Some(cause_index) = masks.iter().position(|mask| mask >> index & 1 == 1) {
+        if let Some(cause_index) = masks.iter().position(|mask| mask.contains(index)) {
             return Some(&OUTAGES[cause_index]);
         }
         let member = &self.group.member_names[index];
@@ -152,7 +152,7 @@ impl GroupAvailability<'_> {
                 self.group.get_id(),
                 self.group.descriptor.threshold,
                 causes.join(""),
-                self.excluded_mask.count_ones()
+                self.excluded_mask.len()
             );
             Some(("members_unavailable", detail))
         } else if self.view.is_reported() && !self.view.has_coordinator() {
@@ -176,7 +176,7 @@ impl GroupAvailability<'_> {
     /// Iterates over the members that are not excluded.
     fn iter_members(&self) -> impl Iterator<Item = (&Name, Option<&Outage>)> {
         (self.group.member_names.iter().enumerate())
-            .filter(|(index, _)| self.excluded_mask >> index & 1 == 0)
+            .filter(|(index, _)| !self.excluded_mask.contains(*index))
             .map(|(index, name)| (name, self.get_outage_by_index(index)))
     }
 }

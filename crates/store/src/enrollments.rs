@@ -7,7 +7,7 @@ use std::{
 
 use foldhash::HashMap;
 use frostproof_protocol::{
-    Enrollment, Group, Hash, Manifest, Name, PublicKey, Record, Signed, SignerEntry,
+    Enrollment, Group, Hash, Manifest, MemberMask, Name, PublicKey, Record, Signed, SignerEntry,
     map_in_parallel,
 };
 
@@ -74,7 +74,7 @@ fn contains_hash(hashes: &AcceptedHashes, hash: &Hash) -> bool {
 struct CacheEntry {
     manifest_serial: u64,
     revision: u64,
-    unenrolled_mask: u64,
+    unenrolled_mask: MemberMask,
 }
 
 impl EnrollmentCache {
@@ -89,17 +89,17 @@ impl EnrollmentCache {
     }
 
     /// An upload never retracts an enrollment, so it cannot outdate a complete group's entry.
-    fn find_mask(&self, descriptor_hash: &Hash, manifest_serial: u64) -> Option<u64> {
+    fn find_mask(&self, descriptor_hash: &Hash, manifest_serial: u64) -> Option<MemberMask> {
         let entry = self.entries.get(descriptor_hash)?;
         (entry.manifest_serial == manifest_serial
-            && (entry.revision == self.revision || entry.unenrolled_mask == 0))
-            .then_some(entry.unenrolled_mask)
+            && (entry.revision == self.revision || entry.unenrolled_mask.is_empty()))
+        .then_some(entry.unenrolled_mask)
     }
 }
 
 pub struct GroupEnrollment {
     /// Bit i is member index i.
-    pub unenrolled_mask: u64,
+    pub unenrolled_mask: MemberMask,
     /// How many more enrollments the group needs before it accepts requests.
     pub missing_count: usize,
 }
@@ -107,7 +107,7 @@ pub struct GroupEnrollment {
 impl GroupEnrollment {
     pub fn iter_unenrolled_names<'a>(&self, group: &'a Group) -> impl Iterator<Item = &'a Name> {
         (group.member_names.iter().enumerate())
-            .filter_map(|(index, name)| (self.unenrolled_mask >> index & 1 == 1).then_some(name))
+            .filter_map(|(index, name)| self.unenrolled_mask.contains(index).then_some(name))
     }
 }
 
@@ -145,14 +145,18 @@ impl StoreReader {
         })
     }
 
-    pub(crate) fn count_missing_enrollments(&self, group: &Group, unenrolled_mask: u64) -> usize {
+    pub(crate) fn count_missing_enrollments(
+        &self,
+        group: &Group,
+        unenrolled_mask: MemberMask,
+    ) -> usize {
         let member_count = group.signer_indexes.len();
         // A leader of release 0.3.0 opens no case until all members have enrolled.
         let required_count = match self.get_command_version() {
             ..4 => member_count,
             4.. => group.descriptor.get_required_enrollment_count(),
         };
-        required_count.saturating_sub(member_count - unenrolled_mask.count_ones() as usize)
+        required_count.saturating_sub(member_count - unenrolled_mask.len())
     }
 
     pub(crate) fn get_enrollment_revision(&self) -> u64 {
@@ -177,11 +181,11 @@ impl StoreReader {
         &self,
         manifest: &Manifest,
         groups: &[&Group],
-    ) -> Vec<Option<u64>> {
+    ) -> Vec<Option<MemberMask>> {
         let signers = &manifest.get_document().signers;
         let indexes = vec![(OnceLock::new(), OnceLock::new()); signers.len()];
         map_in_parallel(groups, MIN_GROUPS_PER_THREAD, |group| {
-            let mut unenrolled_mask = 0;
+            let mut unenrolled_mask = MemberMask::EMPTY;
             for (index, signer_index) in group.signer_indexes.iter().enumerate() {
                 let (signer, (listed, uploaded)) = (
                     &signers[*signer_index as usize],
@@ -194,7 +198,7 @@ impl StoreReader {
                         listed.get_or_init(|| self.get_listed_hashes(signer)),
                         &group.descriptor_hash,
                     ) || contains_hash(get_uploaded().as_ref()?, &group.descriptor_hash);
-                unenrolled_mask |= u64::from(!is_enrolled) << index;
+                unenrolled_mask |= MemberMask::from_iter((!is_enrolled).then_some(index));
             }
             Some(unenrolled_mask)
         })
@@ -226,19 +230,27 @@ impl StoreReader {
         Ok(entry.or_insert(hashes).clone())
     }
 
-    fn compute_unenrolled_mask(&self, manifest: &Manifest, group: &Group) -> io::Result<u64> {
-        let mut unenrolled_mask = 0;
+    fn compute_unenrolled_mask(
+        &self,
+        manifest: &Manifest,
+        group: &Group,
+    ) -> io::Result<MemberMask> {
+        let mut unenrolled_mask = MemberMask::EMPTY;
         for (index, member) in group.descriptor.iter_members() {
             let is_enrolled = match manifest.get_signer(&member.operator_key) {
                 Some(signer) => self.is_enrolled(signer, &group.descriptor_hash)?,
                 None => false,
             };
-            unenrolled_mask |= u64::from(!is_enrolled) << index;
+            unenrolled_mask |= MemberMask::from_iter((!is_enrolled).then_some(index));
         }
         Ok(unenrolled_mask)
     }
 
-    pub fn get_unenrolled_mask(&self, manifest: &Manifest, group: &Group) -> io::Result<u64> {
+    pub fn get_unenrolled_mask(
+        &self,
+        manifest: &Manifest,
+        group: &Group,
+    ) -> io::Result<MemberMask> {
         let (descriptor_hash, manifest_serial) =
             (group.descriptor_hash, manifest.get_document().serial);
         let revision = {
@@ -259,9 +271,9 @@ impl StoreReader {
     }
 
     /// For display and alerts, in which a group that is still enrolling is no outage. Returns 0 on an error.
-    pub fn get_unenrolled_mask_if_ready(&self, manifest: &Manifest, group: &Group) -> u64 {
+    pub fn get_unenrolled_mask_if_ready(&self, manifest: &Manifest, group: &Group) -> MemberMask {
         (self.get_group_enrollment(manifest, group).ok())
             .filter(|enrollment| enrollment.missing_count == 0)
-            .map_or(0, |enrollment| enrollment.unenrolled_mask)
+            .map_or(MemberMask::EMPTY, |enrollment| enrollment.unenrolled_mask)
     }
 }

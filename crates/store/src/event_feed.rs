@@ -271,6 +271,7 @@ mod tests {
 
     use super::*;
     use crate::{Command, SpareReport, Store, Unavailability};
+    use frostproof_protocol::MemberMask;
 
     #[test]
     fn only_old_spare_events_are_deleted_and_their_cursors_still_work() {
@@ -289,8 +290,8 @@ mod tests {
             };
             let report = SpareReport {
                 group: name.clone(),
-                previous_mask: index % 2,
-                unavailable_mask: 1 - index % 2,
+                previous_mask: MemberMask::from_bits(index % 2),
+                unavailable_mask: MemberMask::from_bits(1 - index % 2),
                 changes: vec![change],
             };
             Command::ReportSpareMembers {

@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use frostproof_protocol::{Group, Manifest, Name};
+use frostproof_protocol::{Group, Manifest, MemberMask, Name};
 
 use crate::{ClusterView, StoreReader};
 
@@ -22,7 +22,7 @@ pub(crate) struct GroupCensus {
     /// The enrollments' revision and the command version, which decide `unenrolled_masks`.
     revisions: (u64, u32),
     /// By group index, as [`StoreReader::get_unenrolled_mask_if_ready`] returns them.
-    unenrolled_masks: Vec<u64>,
+    unenrolled_masks: Vec<MemberMask>,
     /// The indexes of the groups that a later upload can change.
     incomplete_indexes: BTreeSet<usize>,
     /// Sorted.
@@ -36,12 +36,13 @@ pub(crate) struct GroupCensus {
 }
 
 impl GroupCensus {
-    fn count_spare_members(&self, group: &Group, unenrolled_mask: u64) -> i32 {
-        let offline_mask = (group.signer_indexes.iter().rev()).fold(0, |mask, index| {
-            mask << 1 | u64::from(self.is_offline[*index as usize])
-        });
+    fn count_spare_members(&self, group: &Group, unenrolled_mask: MemberMask) -> i32 {
+        let offline_mask = MemberMask::from_iter(
+            (group.signer_indexes.iter().enumerate())
+                .filter_map(|(member, index)| self.is_offline[*index as usize].then_some(member)),
+        );
         let missing_mask = offline_mask | unenrolled_mask | group.retired_member_mask;
-        group.get_fault_tolerance() as i32 - missing_mask.count_ones() as i32
+        group.get_fault_tolerance() as i32 - missing_mask.len() as i32
     }
 
     /// Adds `difference` to the count that has the group with `index`.
@@ -120,7 +121,8 @@ impl GroupCensus {
 
         self.incomplete_indexes
             .retain(|index| !indexes.contains(index));
-        self.unenrolled_masks.resize(groups.len(), 0);
+        self.unenrolled_masks
+            .resize(groups.len(), MemberMask::EMPTY);
         let indexes = Vec::from_iter(
             (indexes.into_iter())
                 .filter(|index| groups.get(*index).is_some_and(|group| !group.retired)),
@@ -129,11 +131,11 @@ impl GroupCensus {
         let masks = reader.compute_unenrolled_masks(manifest, &changed_groups);
         for (index, mask) in indexes.iter().copied().zip(masks) {
             self.incomplete_indexes
-                .extend((mask != Some(0)).then_some(index));
-            let is_counted = |mask: &u64| {
-                *mask != 0 && reader.count_missing_enrollments(&groups[index], *mask) == 0
+                .extend((mask != Some(MemberMask::EMPTY)).then_some(index));
+            let is_counted = |mask: &MemberMask| {
+                !mask.is_empty() && reader.count_missing_enrollments(&groups[index], *mask) == 0
             };
-            self.unenrolled_masks[index] = mask.filter(is_counted).unwrap_or(0);
+            self.unenrolled_masks[index] = mask.filter(is_counted).unwrap_or_default();
         }
         if is_recount {
             self.counts = vec![0; 1 << i8::BITS];
@@ -191,7 +193,7 @@ impl StoreReader {
     }
 
     /// Returns [`Self::get_unenrolled_mask_if_ready`] for each group that is not retired, by group index.
-    pub fn list_unenrolled_masks(&self, manifest: &Arc<Manifest>) -> Vec<u64> {
+    pub fn list_unenrolled_masks(&self, manifest: &Arc<Manifest>) -> Vec<MemberMask> {
         let census = self.lock().enrollments.census.clone();
         let mut census = census.lock().expect("counting does not panic");
         let offline_names = census.offline_names.clone();

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
-use frostproof_protocol::{Evidence, Hash, Name, RequestId};
+use frostproof_protocol::{Evidence, Hash, MemberMask, Name, RequestId};
 use tokio::sync::watch;
 
 use crate::{
@@ -105,12 +105,12 @@ impl StoreReader {
     }
 
     /// Bit i is set if member index i is excluded.
-    pub fn get_excluded_mask(&self, descriptor_hash: &Hash) -> u64 {
+    pub fn get_excluded_mask(&self, descriptor_hash: &Hash) -> MemberMask {
         self.lock()
             .excluded_masks
             .get(descriptor_hash)
             .copied()
-            .unwrap_or(0)
+            .unwrap_or_default()
     }
 
     /// Calls `read` with all exclusions in commit order. The list only grows, so an index is a cursor.

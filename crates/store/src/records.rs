@@ -4,8 +4,8 @@ use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use frostproof_protocol::{
-    Accusation, Case, Hash, MemberIndex, Name, Priority, PublicKey, RequestId, RequesterSignature,
-    Signature, Signed, Statement, wire::AttemptSummary,
+    Accusation, Case, Hash, MemberIndex, MemberMask, Name, Priority, PublicKey, RequestId,
+    RequesterSignature, Signature, Signed, Statement, wire::AttemptSummary,
 };
 pub use frostproof_protocol::{RefusalCode, derive_request_id};
 
@@ -118,7 +118,7 @@ pub struct CaseAnswers {
     /// At most one of each accuser.
     pub accusations: Vec<Signed<Accusation>>,
     /// Bit i is set if member index i has answered, and held no other header of the round.
-    pub answered_mask: u64,
+    pub answered_mask: MemberMask,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

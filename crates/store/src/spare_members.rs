@@ -4,7 +4,7 @@
 use std::{collections::HashMap, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use frostproof_protocol::{Hash, Name};
+use frostproof_protocol::{Hash, MemberMask, Name};
 
 use crate::{
     EventKind, FeedEvent, OutageKind, StoreReader, apply::Applier, keys::Table,
@@ -34,9 +34,9 @@ pub struct SpareChange {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SpareReport {
     pub group: Name,
-    /// The report is ignored unless this is the stored mask. Bit i stands for member index i.
-    pub previous_mask: u64,
-    pub unavailable_mask: u64,
+    /// The report is ignored unless this is the stored mask.
+    pub previous_mask: MemberMask,
+    pub unavailable_mask: MemberMask,
     pub changes: Vec<SpareChange>,
 }
 
@@ -71,12 +71,12 @@ impl Applier<'_> {
         let mut is_changed = false;
         for report in reports {
             let key = Table::UnavailableMask.build_key(&Hash::digest(report.group.as_bytes()));
-            let stored: Option<(Name, u64)> = self.transaction.read(&key)?;
-            if stored.map_or(0, |(_, mask)| mask) != report.previous_mask {
+            let stored: Option<(Name, MemberMask)> = self.transaction.read(&key)?;
+            if stored.map_or(MemberMask::EMPTY, |(_, mask)| mask) != report.previous_mask {
                 continue;
             }
             match report.unavailable_mask {
-                0 => self.transaction.delete(key),
+                MemberMask::EMPTY => self.transaction.delete(key),
                 mask => drop(self.transaction.put(key, &(&report.group, mask))),
             }
             for change in report.changes {
@@ -92,9 +92,9 @@ impl Applier<'_> {
 }
 
 impl StoreReader {
-    /// Omits the groups whose mask is 0.
-    pub fn read_unavailable_masks(&self) -> io::Result<HashMap<Name, u64>> {
-        let entries: Vec<(Name, u64)> =
+    /// Omits the groups whose mask is empty.
+    pub fn read_unavailable_masks(&self) -> io::Result<HashMap<Name, MemberMask>> {
+        let entries: Vec<(Name, MemberMask)> =
             Transaction::new(&*self.backend).read_prefix(Table::UnavailableMask.get_prefix())?;
         Ok(entries.into_iter().collect())
     }

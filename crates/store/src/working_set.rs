@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use foldhash::HashMap;
-use frostproof_protocol::{Hash, Name, PublicKey, RequestId};
+use frostproof_protocol::{Hash, MemberMask, Name, PublicKey, RequestId};
 use smallvec::SmallVec;
 use tokio::sync::{mpsc, watch};
 
@@ -84,7 +84,7 @@ pub(crate) struct WorkingSet {
     pub(crate) cases: BTreeMap<CaseKey, Arc<CaseRecord>>,
     pub(crate) case_answers: HashMap<CaseKey, Arc<CaseAnswers>>,
     pub(crate) exclusions: Vec<ExclusionRecord>,
-    pub(crate) excluded_masks: HashMap<Hash, u64>,
+    pub(crate) excluded_masks: HashMap<Hash, MemberMask>,
     pub(crate) bans: Vec<BanRecord>,
     pub(crate) tokens: HashMap<Hash, Arc<TokenRecord>>,
     pub(crate) jobs: BTreeMap<PublicKey, StoredJob>,
@@ -264,10 +264,11 @@ impl WorkingSet {
                 self.cases.remove(&key);
             }
             StoreEvent::Excluded(record) => {
-                *self
+                (self
                     .excluded_masks
                     .entry(record.key.descriptor_hash)
-                    .or_default() |= 1 << record.key.member;
+                    .or_default())
+                .insert(record.key.member);
                 self.exclusions.push(record);
             }
             StoreEvent::Banned(record) => self.bans.push(record),

@@ -248,7 +248,7 @@ fn restart_and_snapshot_restore_the_working_set() {
     assert_eq!(other.get_applied_position().unwrap(), position);
     assert_eq!(
         other.get_reader().get_excluded_mask(&Hash([3; 32])),
-        0b10100
+        MemberMask::from_bits(0b10100)
     );
 }
 
@@ -710,7 +710,7 @@ fn answers_add_up_across_a_restart_and_end_with_their_case() {
             },
             signature: Signature([*member; 64]),
         })),
-        answered_mask: members.iter().map(|member| 1 << member).sum(),
+        answered_mask: members.iter().copied().collect(),
     };
     let create_save = |case_id, members: &[u8]| Command::SaveAnswers {
         key: record.key,

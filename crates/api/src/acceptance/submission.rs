@@ -4,8 +4,9 @@ use std::{mem, sync::Arc};
 
 use frostproof_frost::MessageSigner;
 use frostproof_protocol::{
-    Authorization, Canonical, Group, Hash, JobAuthorization, Manifest, Name, Priority, PublicKey,
-    RequestId, RequesterSignature, Signature, SigningKey, get_public_key, verify_signature,
+    Authorization, Canonical, Group, Hash, JobAuthorization, Manifest, MemberMask, Name, Priority,
+    PublicKey, RequestId, RequesterSignature, Signature, SigningKey, get_public_key,
+    verify_signature,
 };
 use frostproof_store::{CallerIdentity, JobRecord, StoreReader, TokenRecord, derive_request_id};
 use rand::{Rng, RngExt};
@@ -45,7 +46,7 @@ pub(super) struct QueuedRequest {
 pub(super) struct ValidRequest {
     pub id: RequestId,
     pub group: Arc<Group>,
-    pub unenrolled_mask: u64,
+    pub unenrolled_mask: MemberMask,
     /// Of the manifest.
     pub group_count: usize,
     pub fields: NewRequest,
@@ -70,7 +71,7 @@ struct GroupCheck {
     /// An error applies even to the retry of a stored request.
     id: Result<Name, Problem>,
     group: Result<Arc<Group>, Problem>,
-    unenrolled_mask: Result<u64, Problem>,
+    unenrolled_mask: Result<MemberMask, Problem>,
 }
 
 impl GroupCheck {
@@ -85,7 +86,7 @@ impl GroupCheck {
         });
         let unenrolled_mask = match (&id, &group) {
             (Ok(_), Ok(group)) => check_group_ready(manifest, reader, group),
-            _ => Ok(0),
+            _ => Ok(MemberMask::EMPTY),
         };
         Self {
             name,

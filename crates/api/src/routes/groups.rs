@@ -61,7 +61,7 @@ impl GroupView {
     fn new(state: &LocalState, group: &Group) -> Self {
         let (reader, descriptor) = (&state.reader, &group.descriptor);
         let mut exclusions = Vec::new();
-        if reader.get_excluded_mask(&group.descriptor_hash) != 0 {
+        if !reader.get_excluded_mask(&group.descriptor_hash).is_empty() {
             reader.read_exclusions(|records| {
                 let records = records
                     .iter()
@@ -71,7 +71,9 @@ impl GroupView {
         }
         let view = state.get_cluster_view();
         let manifest = state.get_manifest();
-        let unenrolled_mask = reader.get_unenrolled_mask(&manifest, group).unwrap_or(0);
+        let unenrolled_mask = reader
+            .get_unenrolled_mask(&manifest, group)
+            .unwrap_or_default();
         let availability = view.get_availability(group, reader, unenrolled_mask);
         let detail = match group.retired {
             true => Some(format!("group {} is retired", group.get_id())),

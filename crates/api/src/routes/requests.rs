@@ -8,7 +8,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use frostproof_node::get_unix_ms;
-use frostproof_protocol::RequestId;
+use frostproof_protocol::{MemberMask, RequestId};
 use frostproof_store::{Outcome, RefusalCode, RequestResult, RequestStatus};
 use serde::Serialize;
 use tokio::time::Instant;
@@ -209,10 +209,10 @@ pub(super) async fn list_attempts(
     else {
         return Ok(Json::default());
     };
-    let list_names = |mask: u64| {
+    let list_names = |mask: MemberMask| {
         let members = group.member_names.iter().enumerate();
         members
-            .filter(|(index, _)| mask >> index & 1 == 1)
+            .filter(|(index, _)| mask.contains(*index))
             .map(|(_, name)| name.to_string())
             .collect()
     };

@@ -14,7 +14,7 @@ use frostproof_api::*;
 use frostproof_distribution::{Publisher, Reloads};
 use frostproof_evidence::fixture::{Fixture, derive_node_key};
 use frostproof_protocol::{
-    Format, GatewayEntry, Manifest, RequesterEntry, Signature, get_public_key,
+    Format, GatewayEntry, Manifest, MemberMask, RequesterEntry, Signature, get_public_key,
 };
 use frostproof_replication::{AppliedPosition, Committed, GateState, ProposalClass, Status};
 use frostproof_store::{
@@ -512,10 +512,10 @@ impl Cluster {
     pub fn sign_request(&self, id: &str) {
         let attempt = frostproof_protocol::wire::AttemptSummary {
             start_offset_ms: 0,
-            selected_mask: 0x3ff,
-            silent_mask: 0b100,
-            declined_mask: 0,
-            invalid_mask: 0,
+            selected_mask: MemberMask::from_bits(0x3ff),
+            silent_mask: MemberMask::from_bits(0b100),
+            declined_mask: MemberMask::EMPTY,
+            invalid_mask: MemberMask::EMPTY,
         };
         let coordinator = "coordinator-0".parse().unwrap();
         self.finish_request(

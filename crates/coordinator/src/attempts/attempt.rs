@@ -6,14 +6,15 @@
 use std::{sync::Arc, time::Duration};
 
 use frostproof_flow::Cost;
-use frostproof_protocol::{MemberIndex, RequestId, ShareEnvelope, Signed, wire::TrafficClass};
+use frostproof_protocol::{
+    MemberIndex, MemberMask, RequestId, ShareEnvelope, Signed, wire::TrafficClass,
+};
 
 use crate::{
     PreparedRound,
     attempts::LARGE_PACKAGE_COST,
     covering::MAX_SET_COUNT,
     job::MemberEnvelope,
-    member_mask::{build_mask, has_member},
     signers::{SILENCE_TIMEOUT, Signers, SilenceClass},
 };
 
@@ -89,13 +90,13 @@ pub struct Attempt {
     pub is_live: bool,
     pub aggregation: Aggregation,
     /// The members that have not replied, disconnected or expired.
-    pub pending_mask: u64,
+    pub pending_mask: MemberMask,
     /// The members that were pending for `EXPIRY_TIME`. Nothing waits for them, but their shares count.
-    pub expired_mask: u64,
+    pub expired_mask: MemberMask,
     /// The members that missed their timeout.
-    pub late_mask: u64,
+    pub late_mask: MemberMask,
     /// The members whose shares have arrived and have no verdict.
-    pub unchecked_mask: u64,
+    pub unchecked_mask: MemberMask,
     /// A share has been found invalid, or was skipped as a known cheater's.
     pub has_culprit: bool,
     pub has_recorded_stalls: bool,
@@ -120,27 +121,27 @@ impl Attempt {
         .map(|slot| slot.member)
     }
 
-    pub fn iter_slots(&self, mask: u64) -> impl Iterator<Item = &Slot> {
+    pub fn iter_slots(&self, mask: MemberMask) -> impl Iterator<Item = &Slot> {
         self.slots
             .iter()
-            .filter(move |slot| has_member(mask, slot.member))
+            .filter(move |slot| mask.contains(slot.member))
     }
 
     /// Returns the pending members whose timeout has not been handled.
-    pub fn get_awaited_mask(&self) -> u64 {
+    pub fn get_awaited_mask(&self) -> MemberMask {
         self.pending_mask & !self.late_mask
     }
 
     /// Returns whether the attempt lacks only shares that may still arrive.
     pub fn can_complete(&self) -> bool {
-        self.pending_mask != 0
+        !self.pending_mask.is_empty()
             && !self.has_culprit
-            && self.pending_mask.count_ones() as usize + self.envelopes.len() == self.slots.len()
+            && self.pending_mask.len() + self.envelopes.len() == self.slots.len()
     }
 
-    pub fn compute_timed_out_mask(&self, now: Duration) -> u64 {
+    pub fn compute_timed_out_mask(&self, now: Duration) -> MemberMask {
         let slots = self.iter_slots(self.get_awaited_mask());
-        build_mask(
+        MemberMask::from_iter(
             slots
                 .filter(|slot| self.sent_at + slot.timeout <= now)
                 .map(|slot| slot.member),
@@ -151,8 +152,8 @@ impl Attempt {
     /// member would delay it by as much. Once `member` leaves only a few others pending, these get as much time beyond
     /// their latencies as it has needed.
     pub fn shorten_timeouts(&mut self, now: Duration, member: MemberIndex) {
-        let other_mask = self.pending_mask & !(1 << member);
-        if self.cost > LARGE_PACKAGE_COST || other_mask.count_ones() as usize >= MAX_SET_COUNT {
+        let other_mask = self.pending_mask & !MemberMask::from_member(member);
+        if self.cost > LARGE_PACKAGE_COST || other_mask.len() >= MAX_SET_COUNT {
             return;
         }
         let queueing_delay = (now - self.sent_at).saturating_sub(self.get_slot(member).latency);
@@ -162,7 +163,7 @@ impl Attempt {
         };
         for slot in &mut self.slots {
             let timeout = slot.idle_timeout + allowance;
-            if has_member(other_mask & !self.late_mask, slot.member)
+            if (other_mask & !self.late_mask).contains(slot.member)
                 && (slot.straggler_allowance.is_some() || timeout < slot.timeout)
             {
                 (slot.timeout, slot.straggler_allowance) = (timeout, Some(allowance));
@@ -176,14 +177,14 @@ impl Attempt {
         member: MemberIndex,
         envelope: Signed<ShareEnvelope>,
     ) -> bool {
-        assert!(has_member(self.pending_mask | self.expired_mask, member));
+        assert!((self.pending_mask | self.expired_mask).contains(member));
         let is_matching = self.prepared.as_ref().is_some_and(|prepared| {
             envelope.body.package_hash == prepared.header.body.package_hash
                 && envelope.body.identifier == prepared.input.get_member(member).identifier
         });
         if is_matching {
             self.envelopes.push((member, envelope));
-            self.unchecked_mask |= 1 << member;
+            self.unchecked_mask.insert(member);
         }
         is_matching
     }
@@ -196,10 +197,10 @@ impl Attempt {
         if let Some(timeout) = iter_timeouts(self.get_awaited_mask()).min() {
             return Some(self.sent_at + timeout);
         }
-        let max_timeout = iter_timeouts(u64::MAX).max()?;
+        let max_timeout = iter_timeouts(!MemberMask::EMPTY).max()?;
         let extension = match self.has_recorded_stalls {
             false => SILENCE_TIMEOUT,
-            true if self.pending_mask == 0 => return None,
+            true if self.pending_mask.is_empty() => return None,
             true => EXPIRY_TIME,
         };
         Some(self.sent_at + max_timeout + extension)

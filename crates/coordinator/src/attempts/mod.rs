@@ -9,10 +9,10 @@ use std::{
 };
 
 use frostproof_flow::{Cost, Timers, compute_cost};
-use frostproof_protocol::{MemberIndex, RequestId, RoundId};
+use frostproof_protocol::{MemberIndex, MemberMask, RequestId, RoundId};
 
 pub use self::attempt::{Aggregation, Attempt, Slot};
-use crate::{covering::MAX_SET_COUNT, member_mask::has_member};
+use crate::covering::MAX_SET_COUNT;
 
 /// A package's cost is about its size in memory. This bounds three sums separately: the attempts that
 /// await overdue replies, the inactive attempts, and the queued checks and transcripts.
@@ -33,13 +33,13 @@ pub struct Progress {
     pub is_awaiting_reply: bool,
     /// Some attempt lacks only shares that may still arrive.
     pub can_complete: bool,
-    pub overdue_mask: u64,
+    pub overdue_mask: MemberMask,
     /// The members with `MAX_SET_COUNT` shares that are pending or unchecked. Any of them may be a
     /// cheater, and P4 allows a cheater no further attempt.
-    pub unverified_mask: u64,
+    pub unverified_mask: MemberMask,
     /// The members with an unchecked share in an attempt whose signature was invalid, and those of a
     /// cancelled dispatch's attempt that is still running.
-    pub suspected_mask: u64,
+    pub suspected_mask: MemberMask,
 }
 
 #[derive(Default)]
@@ -129,7 +129,7 @@ impl Attempts {
         if attempt.timer_deadline.take().is_some() {
             self.timers.cancel(round_counter);
         }
-        if attempt.expired_mask != 0 {
+        if !attempt.expired_mask.is_empty() {
             self.inactive_cost += attempt.cost;
             self.inactive_attempts.insert(round_counter, attempt);
         }
@@ -155,7 +155,7 @@ impl Attempts {
     }
 
     /// Returns the members that each live attempt of the request awaits.
-    pub fn iter_live_pending_masks(&self, request_serial: u64) -> impl Iterator<Item = u64> {
+    pub fn iter_live_pending_masks(&self, request_serial: u64) -> impl Iterator<Item = MemberMask> {
         self.iter_round_counters(request_serial)
             .map(|counter| &self[counter])
             .filter(|attempt| attempt.is_live)
@@ -176,10 +176,10 @@ impl Attempts {
     }
 
     /// Returns the members that may still be receiving a package of the request.
-    pub fn compute_receiving_mask(&self, now: Duration, request_serial: u64) -> u64 {
+    pub fn compute_receiving_mask(&self, now: Duration, request_serial: u64) -> MemberMask {
         self.iter_all_attempts(request_serial)
             .filter(|attempt| now < attempt.sent_at + MAX_TRANSFER_TIME)
-            .fold(0, |mask, attempt| {
+            .fold(MemberMask::EMPTY, |mask, attempt| {
                 mask | attempt.pending_mask | attempt.expired_mask
             })
     }
@@ -192,12 +192,13 @@ impl Attempts {
         round_counter: u64,
         culprit: MemberIndex,
     ) -> Option<Duration> {
-        let attempt = (self.attempts.get(&round_counter)).filter(|item| item.pending_mask != 0)?;
+        let attempt =
+            (self.attempts.get(&round_counter)).filter(|item| !item.pending_mask.is_empty())?;
         self.iter_round_counters(attempt.request_serial)
             .map(|counter| &self[counter])
             .filter(|other| {
-                other.pending_mask & other.late_mask == 0
-                    && has_member(other.pending_mask | other.unchecked_mask, culprit)
+                (other.pending_mask & other.late_mask).is_empty()
+                    && (other.pending_mask | other.unchecked_mask).contains(culprit)
             })
             .flat_map(|other| other.slots.iter().map(|slot| other.sent_at + slot.timeout))
             .max()
@@ -206,7 +207,7 @@ impl Attempts {
     pub fn compute_progress(&self, request_serial: u64, request_id: RequestId) -> Progress {
         let mut progress = Progress::default();
         // Entry i has the members that are unverified in more than i attempts.
-        let mut masks = [0; MAX_SET_COUNT];
+        let mut masks = [MemberMask::EMPTY; MAX_SET_COUNT];
         for attempt in self
             .iter_rounds_of_all_dispatches(request_id)
             .map(|counter| &self[counter])
@@ -223,7 +224,7 @@ impl Attempts {
             }
             // An attempt that a late share has completed will most likely finish the request.
             progress.is_live |= attempt.is_live || attempt.aggregation == Aggregation::Running;
-            progress.is_awaiting_reply |= attempt.get_awaited_mask() != 0;
+            progress.is_awaiting_reply |= !attempt.get_awaited_mask().is_empty();
             progress.can_complete |= attempt.can_complete();
             progress.overdue_mask |= attempt.pending_mask & attempt.late_mask;
             if attempt.aggregation == Aggregation::Failed {
@@ -256,8 +257,7 @@ impl Attempts {
         {
             let slots = attempt.iter_slots(attempt.pending_mask);
             for slot in slots.filter(|slot| is_transferring(slot.signer_index, round_counter)) {
-                if attempt.group_index != group_index && has_member(attempt.late_mask, slot.member)
-                {
+                if attempt.group_index != group_index && attempt.late_mask.contains(slot.member) {
                     overdue_cost += attempt.cost;
                 } else {
                     cost += attempt.cost;
@@ -274,7 +274,7 @@ impl Attempts {
             .iter()
             .take_while(|_| self.total_cost > MAX_RETAINED_COST + queued_cost))
         .find(|(_, attempt)| {
-            !attempt.is_live && attempt.prepared.is_some() && attempt.pending_mask != 0
+            !attempt.is_live && attempt.prepared.is_some() && !attempt.pending_mask.is_empty()
         })
         .map(|(round_counter, _)| round_counter)
     }

@@ -3,21 +3,17 @@
 use std::sync::Arc;
 
 use frostproof_evidence::{PackageJudge, ProvenInvalid, Verdict};
-use frostproof_protocol::{MemberIndex, ShareEnvelope, Signed};
+use frostproof_protocol::{MemberIndex, MemberMask, ShareEnvelope, Signed};
 
-use crate::{
-    PreparedRound,
-    job::MemberEnvelope,
-    member_mask::{build_mask, has_member, iter_members},
-};
+use crate::{PreparedRound, job::MemberEnvelope};
 
 pub struct ShareCheck {
     pub prepared: Arc<PreparedRound>,
     pub envelopes: Vec<MemberEnvelope>,
     /// The members to check.
-    pub mask: u64,
+    pub mask: MemberMask,
     /// These are checked singly and first.
-    pub suspect_mask: u64,
+    pub suspect_mask: MemberMask,
     pub is_sum_invalid: bool,
 }
 
@@ -31,7 +27,7 @@ pub enum Culprit {
 #[derive(Debug)]
 pub struct Findings {
     pub prepared: Arc<PreparedRound>,
-    pub checked_mask: u64,
+    pub checked_mask: MemberMask,
     pub culprits: Vec<(MemberIndex, Culprit)>,
     pub equation_count: u32,
 }
@@ -44,7 +40,8 @@ impl ShareCheck {
         let mut judge = None;
         for (member, culprit) in &mut findings.culprits {
             let operator_key = &input.get_member(*member).operator_key;
-            if let Some((_, envelope)) = self.iter_envelopes(1 << *member).next()
+            if let Some((_, envelope)) =
+                self.iter_envelopes(MemberMask::from_member(*member)).next()
                 && envelope.verify(operator_key).is_ok()
                 && let Ok(judge) =
                     judge.get_or_insert_with(|| PackageJudge::new(&input.group, package))
@@ -59,15 +56,17 @@ impl ShareCheck {
     }
 
     /// Reports every culprit as malformed. `verify_sum` decides the equation of a member mask.
-    pub fn find_culprits(&self, verify_sum: impl Fn(u64) -> bool) -> Findings {
+    pub fn find_culprits(&self, verify_sum: impl Fn(MemberMask) -> bool) -> Findings {
         let mut equation_count = 0;
         let mut verify_sum = |mask| {
             equation_count += 1;
             verify_sum(mask)
         };
-        let suspects = iter_members(self.mask & self.suspect_mask);
-        let mut culprit_mask = build_mask(suspects.filter(|member| !verify_sum(1 << member)));
-        let is_sum_invalid = self.is_sum_invalid && culprit_mask == 0;
+        let suspects = (self.mask & self.suspect_mask).iter();
+        let mut culprit_mask = MemberMask::from_iter(
+            suspects.filter(|member| !verify_sum(MemberMask::from_member(*member))),
+        );
+        let is_sum_invalid = self.is_sum_invalid && culprit_mask.is_empty();
         culprit_mask |= bisect(
             self.mask & !self.suspect_mask,
             is_sum_invalid,
@@ -76,20 +75,21 @@ impl ShareCheck {
         Findings {
             prepared: self.prepared.clone(),
             checked_mask: self.mask,
-            culprits: iter_members(culprit_mask)
+            culprits: culprit_mask
+                .iter()
                 .map(|member| (member, Culprit::Malformed))
                 .collect(),
             equation_count,
         }
     }
 
-    pub fn iter_envelopes(&self, mask: u64) -> impl Iterator<Item = &MemberEnvelope> {
+    pub fn iter_envelopes(&self, mask: MemberMask) -> impl Iterator<Item = &MemberEnvelope> {
         self.envelopes
             .iter()
-            .filter(move |(member, _)| has_member(mask, *member))
+            .filter(move |(member, _)| mask.contains(*member))
     }
 
-    fn verify_sum(&self, mask: u64) -> bool {
+    fn verify_sum(&self, mask: MemberMask) -> bool {
         let PreparedRound { input, round, .. } = &*self.prepared;
         let shares = self.iter_envelopes(mask).map(|(member, envelope)| {
             let index = input
@@ -106,30 +106,38 @@ impl ShareCheck {
 }
 
 /// Returns the members of `mask` whose shares are invalid, except for shares that cancel.
-fn bisect(mask: u64, is_sum_invalid: bool, verify_sum: &mut impl FnMut(u64) -> bool) -> u64 {
-    if mask == 0 || !is_sum_invalid && verify_sum(mask) {
-        return 0;
+fn bisect(
+    mask: MemberMask,
+    is_sum_invalid: bool,
+    verify_sum: &mut impl FnMut(MemberMask) -> bool,
+) -> MemberMask {
+    if mask.is_empty() || !is_sum_invalid && verify_sum(mask) {
+        return MemberMask::EMPTY;
     }
-    if mask.is_power_of_two() {
+    if mask.len() == 1 {
         return mask;
     }
-    let low_mask = build_mask(iter_members(mask).take(mask.count_ones() as usize / 2));
+    let low_mask = MemberMask::from_iter(mask.iter().take(mask.len() / 2));
     let culprit_mask = bisect(low_mask, false, verify_sum);
-    culprit_mask | bisect(mask & !low_mask, culprit_mask == 0, verify_sum)
+    culprit_mask | bisect(mask & !low_mask, culprit_mask.is_empty(), verify_sum)
 }
 
 #[cfg(test)]
 mod tests {
     #[test]
     fn bisection_finds_every_subset_and_one_culprit_of_ten_with_at_most_six_equations() {
-        for culprit_mask in 0..1 << 10 {
+        for culprit_mask in (0..1 << 10).map(super::MemberMask::from_bits) {
             let mut equation_count = 0;
-            let found_mask = super::bisect((1 << 10) - 1, culprit_mask != 0, &mut |mask| {
-                equation_count += 1;
-                mask & culprit_mask == 0
-            });
+            let found_mask = super::bisect(
+                (0..10_u8).collect(),
+                !culprit_mask.is_empty(),
+                &mut |mask| {
+                    equation_count += 1;
+                    (mask & culprit_mask).is_empty()
+                },
+            );
             assert_eq!(found_mask, culprit_mask);
-            assert!(equation_count <= if culprit_mask.count_ones() > 1 { 18 } else { 6 });
+            assert!(equation_count <= if culprit_mask.len() > 1 { 18 } else { 6 });
         }
     }
 }

@@ -7,10 +7,8 @@
 use std::{collections::HashMap, time::Duration};
 
 use frostproof_protocol::{
-    Hash, Manifest, MemberIndex, PublicKey, RequestId, wire::OBJECTION_TIMEOUT,
+    Hash, Manifest, MemberIndex, MemberMask, PublicKey, RequestId, wire::OBJECTION_TIMEOUT,
 };
-
-use crate::member_mask::{build_mask, has_member, iter_members};
 
 /// Covers the leader's wait for objections and the commit of the exclusion.
 const SUSPENSION_TIME: Duration = OBJECTION_TIMEOUT.saturating_add(Duration::from_secs(1));
@@ -44,9 +42,9 @@ impl GroupCases {
     /// Returns whether any case remains.
     fn retain_cases(&mut self, is_kept: impl Fn(&OpenCase) -> bool) -> bool {
         self.cases.retain(is_kept);
-        let accused_mask = build_mask(self.cases.iter().map(|case| case.accused));
-        (self.selections).retain(|selection| has_member(accused_mask, selection.accused));
-        accused_mask != 0
+        let accused_mask = MemberMask::from_iter(self.cases.iter().map(|case| case.accused));
+        (self.selections).retain(|selection| accused_mask.contains(selection.accused));
+        !accused_mask.is_empty()
     }
 
     fn iter_cases(&self, now: Duration) -> impl Iterator<Item = &OpenCase> {
@@ -121,9 +119,9 @@ impl OpenCases {
         now: Duration,
         group_index: usize,
         request_id: RequestId,
-    ) -> u64 {
+    ) -> MemberMask {
         let Some(group) = self.groups.get(&group_index) else {
-            return 0;
+            return MemberMask::EMPTY;
         };
         let own_count = self.count_own_attempts(request_id);
         let omitted_cases = group.iter_cases(now).filter(|case| {
@@ -133,7 +131,7 @@ impl OpenCases {
                 || group.selections.len() >= MAX_SELECTION_COUNT
                 || selections.count() >= own_count
         });
-        build_mask(omitted_cases.map(|case| case.accused))
+        MemberMask::from_iter(omitted_cases.map(|case| case.accused))
     }
 
     pub fn add_selections(
@@ -142,25 +140,27 @@ impl OpenCases {
         group_index: usize,
         round_counter: u64,
         request_id: RequestId,
-        selected_mask: u64,
+        selected_mask: MemberMask,
     ) {
         if let Some(group) = self.groups.get_mut(&group_index) {
-            let accused_mask = build_mask(group.iter_cases(now).map(|case| case.accused));
-            let selections = iter_members(selected_mask & accused_mask).map(|accused| Selection {
-                round_counter,
-                request_id,
-                accused,
-            });
+            let accused_mask =
+                MemberMask::from_iter(group.iter_cases(now).map(|case| case.accused));
+            let selections = (selected_mask & accused_mask)
+                .iter()
+                .map(|accused| Selection {
+                    round_counter,
+                    request_id,
+                    accused,
+                });
             group.selections.extend(selections);
         }
     }
 
     /// The members of `mask` have not spoiled that attempt with an invalid share, and no longer can.
-    pub fn remove_selections(&mut self, group_index: usize, round_counter: u64, mask: u64) {
+    pub fn remove_selections(&mut self, group_index: usize, round_counter: u64, mask: MemberMask) {
         if let Some(group) = self.groups.get_mut(&group_index) {
-            (group.selections).retain(|item| {
-                item.round_counter != round_counter || !has_member(mask, item.accused)
-            });
+            (group.selections)
+                .retain(|item| item.round_counter != round_counter || !mask.contains(item.accused));
         }
     }
 

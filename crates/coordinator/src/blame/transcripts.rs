@@ -3,9 +3,9 @@
 use std::{collections::HashMap, time::Duration};
 
 use frostproof_flow::{Cost, FairQueue, SizeClass, Timers, compute_cost};
-use frostproof_protocol::{Hash, Identifier, MemberIndex, Transcript};
+use frostproof_protocol::{Hash, Identifier, MemberIndex, MemberMask, Transcript};
 
-use crate::{PreparedRound, blame::holds::HOLD_TIME, job::MemberEnvelope, member_mask::build_mask};
+use crate::{PreparedRound, blame::holds::HOLD_TIME, job::MemberEnvelope};
 
 /// By size class, so that a small report never waits for large ones. With one more transcript of the
 /// largest size, both fit the send queue of a link.
@@ -90,9 +90,9 @@ impl Transcripts {
 
     /// P4: returns the group's members whose reports are unacknowledged. The leader may have no case
     /// about them yet, and then repeats its dispatches.
-    pub fn compute_omitted_mask(&self, descriptor_hash: &Hash) -> u64 {
+    pub fn compute_omitted_mask(&self, descriptor_hash: &Hash) -> MemberMask {
         let reports = self.reported_members.get(descriptor_hash);
-        build_mask(reports.into_iter().flatten().map(|(_, member)| *member))
+        MemberMask::from_iter(reports.into_iter().flatten().map(|(_, member)| *member))
     }
 
     /// Returns the cost of the transcripts that wait for the window.

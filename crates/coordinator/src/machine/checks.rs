@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use frostproof_flow::Cost;
-use frostproof_protocol::wire::TrafficClass;
+use frostproof_protocol::{MemberMask, wire::TrafficClass};
 
 use super::Coordinator;
 use crate::{
@@ -12,7 +12,6 @@ use crate::{
     blame::{Culprit, Findings, ShareCheck, Urgency},
     failure::Failure,
     job::Work,
-    member_mask::{build_mask, has_member, iter_members},
 };
 
 /// The longest that a proof waits for a better one.
@@ -24,8 +23,8 @@ impl Coordinator {
     pub(super) fn triage_failed_attempt(&mut self, now: Duration, round_counter: u64) {
         let attempt = &self.attempts[round_counter];
         let suspect_mask = self.compute_suspect_mask(attempt);
-        let is_explained = suspect_mask != 0 || attempt.has_culprit;
-        for member in iter_members(suspect_mask) {
+        let is_explained = !suspect_mask.is_empty() || attempt.has_culprit;
+        for member in suspect_mask.iter() {
             self.fail_member(now, round_counter, member, Failure::SuspectedShare);
         }
         self.checks.remove(round_counter);
@@ -43,10 +42,10 @@ impl Coordinator {
     /// A suspect's share that may yield new evidence raises `urgency`.
     pub(super) fn queue_check(&mut self, round_counter: u64, mut urgency: Urgency) {
         let attempt = &self.attempts[round_counter];
-        if self.compute_suspect_mask(attempt) & !self.compute_reported_mask(attempt) != 0 {
+        if !(self.compute_suspect_mask(attempt) & !self.compute_reported_mask(attempt)).is_empty() {
             urgency = urgency.min(Urgency::Evidence);
         }
-        if attempt.unchecked_mask != 0 {
+        if !attempt.unchecked_mask.is_empty() {
             self.checks
                 .push(round_counter, attempt.group_index, attempt.cost, urgency);
         }
@@ -80,12 +79,12 @@ impl Coordinator {
             self.compute_suspect_mask(attempt),
             self.compute_reported_mask(attempt),
         );
-        for member in iter_members(reported_mask) {
+        for member in reported_mask.iter() {
             self.fail_member(now, round_counter, member, Failure::SuspectedShare);
         }
         let attempt = &mut self.attempts[round_counter];
         attempt.unchecked_mask &= !reported_mask;
-        attempt.has_culprit |= reported_mask != 0;
+        attempt.has_culprit |= !reported_mask.is_empty();
         let work = Work::CheckShares(ShareCheck {
             prepared: attempt
                 .prepared
@@ -116,7 +115,7 @@ impl Coordinator {
         if let Some(attempt) = self.attempts.get_mut(round_counter) {
             attempt.unchecked_mask &= !findings.checked_mask;
             attempt.has_culprit |= !findings.culprits.is_empty();
-            if attempt.unchecked_mask == 0 {
+            if attempt.unchecked_mask.is_empty() {
                 self.checks.remove(round_counter);
             }
             for (member, culprit) in findings.culprits {
@@ -132,7 +131,7 @@ impl Coordinator {
             let explained = self.attempts.iter().filter(|(_, attempt)| {
                 attempt.is_live
                     && attempt.aggregation == Aggregation::Failed
-                    && self.compute_suspect_mask(attempt) != 0
+                    && !self.compute_suspect_mask(attempt).is_empty()
             });
             for round_counter in Vec::from_iter(explained.map(|entry| entry.0)) {
                 self.triage_failed_attempt(now, round_counter);
@@ -147,12 +146,12 @@ impl Coordinator {
             .groups
             .find_index(&prepared.input.group.descriptor_hash)
             .expect("no group is removed")];
-        let culprit_mask = build_mask(findings.culprits.iter().map(|entry| entry.0));
+        let culprit_mask = MemberMask::from_iter(findings.culprits.iter().map(|entry| entry.0));
         let mut has_new_suspect = false;
-        for member in iter_members(findings.checked_mask) {
+        for member in findings.checked_mask.iter() {
             let signer = &mut self.signers[group.get_signer_index(member)];
-            has_new_suspect |= has_member(culprit_mask, member) && !signer.is_suspect();
-            signer.has_failed_check = has_member(culprit_mask, member);
+            has_new_suspect |= culprit_mask.contains(member) && !signer.is_suspect();
+            signer.has_failed_check = culprit_mask.contains(member);
         }
         for (_, culprit) in &findings.culprits {
             let Culprit::Proven(conviction) = culprit else {
@@ -187,9 +186,9 @@ impl Coordinator {
         has_new_suspect
     }
 
-    fn compute_suspect_mask(&self, attempt: &Attempt) -> u64 {
+    fn compute_suspect_mask(&self, attempt: &Attempt) -> MemberMask {
         let slots = attempt.iter_slots(attempt.unchecked_mask);
-        build_mask(
+        MemberMask::from_iter(
             slots
                 .filter(|slot| self.signers[slot.signer_index].is_suspect())
                 .map(|slot| slot.member),
@@ -197,14 +196,14 @@ impl Coordinator {
     }
 
     /// Returns the members with an unchecked share against whom another proof would add nothing now.
-    fn compute_reported_mask(&self, attempt: &Attempt) -> u64 {
+    fn compute_reported_mask(&self, attempt: &Attempt) -> MemberMask {
         let group = &self.groups[attempt.group_index];
-        build_mask(iter_members(attempt.unchecked_mask).filter(|member| {
-            has_member(group.excluded_mask, *member)
+        MemberMask::from_iter(attempt.unchecked_mask.iter().filter(|member| {
+            group.excluded_mask.contains(*member)
                 || self.transcripts.is_recently_reported(
                     group.group.descriptor_hash,
                     *member,
-                    attempt.pending_mask != 0,
+                    !attempt.pending_mask.is_empty(),
                 )
         }))
     }

@@ -3,22 +3,22 @@
 use std::time::Duration;
 
 use frostproof_protocol::{
-    Hash, Signed,
+    Hash, MemberMask, Signed,
     wire::{CoordinatorToGateway, CoordinatorToSigner, DeclineQuery, DeclineStatus},
 };
 
 use super::Coordinator;
-use crate::{AttemptKind, Output, attempts::Progress, member_mask::has_member};
+use crate::{AttemptKind, Output, attempts::Progress};
 
 impl Coordinator {
     /// Returns whether signed policy declines and exclusions leave fewer than t members, if those
     /// of `assumed_mask` decline too.
-    pub(super) fn is_declined_by_policy(&self, serial: u64, assumed_mask: u64) -> bool {
+    pub(super) fn is_declined_by_policy(&self, serial: u64, assumed_mask: MemberMask) -> bool {
         let request = &self.requests[serial];
         let group = &self.groups[request.group_index];
         let declined_mask = request.policy_declines.get_mask();
-        declined_mask != 0
-            && (declined_mask | assumed_mask | group.excluded_mask).count_ones() as usize
+        !declined_mask.is_empty()
+            && (declined_mask | assumed_mask | group.excluded_mask).len()
                 > group.group.descriptor.get_fault_tolerance()
     }
 
@@ -28,18 +28,18 @@ impl Coordinator {
         &mut self,
         now: Duration,
         serial: u64,
-        usable_mask: u64,
+        usable_mask: MemberMask,
         progress: &Progress,
     ) -> bool {
         let request = &self.requests[serial];
         let usable_mask = usable_mask & !progress.unverified_mask;
         let unasked_mask = usable_mask & !request.answered_mask;
-        if self.is_declined_by_policy(serial, 0)
+        if self.is_declined_by_policy(serial, MemberMask::EMPTY)
             || !self.is_declined_by_policy(serial, unasked_mask)
         {
             return false;
         }
-        let candidates = self.collect_candidates_except(now, serial, progress, 0);
+        let candidates = self.collect_candidates_except(now, serial, progress, MemberMask::EMPTY);
         let other_mask = candidates.build_mask(|item| item.has_capacity && !item.rank.is_cheater)
             & !(unasked_mask | progress.unverified_mask);
         (candidates.fill_set([unasked_mask, other_mask]))
@@ -48,12 +48,14 @@ impl Coordinator {
     }
 
     pub(super) fn report_policy_declines(&mut self, serial: u64) {
-        if self.is_declined_by_policy(serial, 0)
+        if self.is_declined_by_policy(serial, MemberMask::EMPTY)
             && let Some(request) = self.requests.remove(serial)
         {
             let mut declines = request.policy_declines.list_declines();
             declines.retain(|(member, _)| {
-                !has_member(self.groups[request.group_index].excluded_mask, *member)
+                !self.groups[request.group_index]
+                    .excluded_mask
+                    .contains(*member)
             });
             self.gateways
                 .send_to_leader(CoordinatorToGateway::PolicyDeclined {
@@ -70,7 +72,7 @@ impl Coordinator {
         let (group, mut keys) = (&self.groups[group_index], Vec::new());
         for (member, signer_index) in group.iter_members() {
             let signer = &mut self.signers[signer_index];
-            if !has_member(group.excluded_mask, member) && signer.get_ready_link().is_some() {
+            if !group.excluded_mask.contains(member) && signer.get_ready_link().is_some() {
                 let count = &mut signer.get_link_mut().pending_query_count;
                 *count = count.saturating_add(1);
                 keys.push(signer.key);

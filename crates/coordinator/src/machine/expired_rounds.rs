@@ -54,7 +54,7 @@ impl Coordinator {
             request.add_policy_decline(now, member, &self.signers[signer_index].key, **decline);
             request.record_failure(attempt.summary_index, member, Failure::PolicyDecline);
         }
-        attempt.expired_mask &= !(1 << member);
+        attempt.expired_mask.remove(member);
         self.advance_attempt(round_counter);
         Some(())
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use frostproof_protocol::{
-    MemberIndex, PublicKey, Signature,
+    MemberIndex, MemberMask, PublicKey, Signature,
     wire::{CoordinatorToGateway, RoundOutcome, RoundReply, SignerToCoordinator},
 };
 
@@ -15,7 +15,6 @@ use crate::{
     covering::MAX_SET_COUNT,
     failure::Failure,
     job::Work,
-    member_mask::{build_mask, has_member, iter_members},
 };
 
 impl Coordinator {
@@ -132,7 +131,7 @@ impl Coordinator {
         signer.refund_message(now);
         let failure = match outcome {
             RoundOutcome::Share(envelope) if attempt.try_add_envelope(member, envelope) => {
-                let is_late = has_member(attempt.late_mask, member);
+                let is_late = attempt.late_mask.contains(member);
                 if is_late {
                     self.signers.record_late_share(now, signer_index);
                 }
@@ -164,14 +163,14 @@ impl Coordinator {
 
     pub(super) fn handle_attempt_timeout(&mut self, now: Duration, round_counter: u64) {
         let timed_out_mask = self.attempts[round_counter].compute_timed_out_mask(now);
-        if timed_out_mask == 0 {
+        if timed_out_mask.is_empty() {
             if self.attempts[round_counter].has_recorded_stalls {
                 return self.expire_attempt(round_counter);
             }
             self.record_stalls(round_counter);
             return self.attempts.update_timer(round_counter);
         }
-        for member in iter_members(timed_out_mask) {
+        for member in timed_out_mask.iter() {
             let attempt = &mut self.attempts[round_counter];
             let timeout =
                 (attempt.get_slot(member)).compute_extended_timeout(attempt, &self.signers);
@@ -199,13 +198,13 @@ impl Coordinator {
         let attempt = &mut self.attempts[round_counter];
         if let Some(member) = attempt.find_pending_member(signer_index)
             && attempt.prepared.is_some()
-            && !has_member(attempt.late_mask, member)
+            && !attempt.late_mask.contains(member)
         {
-            attempt.late_mask |= 1 << member;
+            attempt.late_mask.insert(member);
             // Each other coordinator would lose an attempt to the same stall. Several late members show
             // a common cause, and one that has sent anything since the package is only busy.
             let signer = &self.signers[signer_index];
-            if (attempt.pending_mask & attempt.late_mask).count_ones() == 1
+            if (attempt.pending_mask & attempt.late_mask).len() == 1
                 && (signer.get_ready_link()).is_some_and(|link| {
                     link.last_message_at < attempt.sent_at && !link.is_silent(attempt.sent_at)
                 })
@@ -227,7 +226,7 @@ impl Coordinator {
         failure: Option<Failure>,
     ) {
         let attempt = &mut self.attempts[round_counter];
-        attempt.pending_mask &= !(1 << member);
+        attempt.pending_mask.remove(member);
         self.signers.release_round(
             attempt.get_slot(member).signer_index,
             round_counter,
@@ -250,7 +249,11 @@ impl Coordinator {
         let attempt = &mut self.attempts[round_counter];
         attempt.is_live = false;
         if matches!(failure, Failure::Decline(_) | Failure::PolicyDecline) {
-            (self.open_cases).remove_selections(attempt.group_index, round_counter, 1 << member);
+            (self.open_cases).remove_selections(
+                attempt.group_index,
+                round_counter,
+                MemberMask::from_member(member),
+            );
         }
         self.metrics.count_failure(failure);
         self.signers[attempt.get_slot(member).signer_index].has_failed_large_package |=
@@ -283,7 +286,7 @@ impl Coordinator {
             self.requests.enqueue(serial);
         }
         let is_settled =
-            attempt.get_awaited_mask() == 0 && attempt.aggregation != Aggregation::Running;
+            attempt.get_awaited_mask().is_empty() && attempt.aggregation != Aggregation::Running;
         let Some(prepared) = attempt.prepared.as_ref().filter(|_| is_settled) else {
             return;
         };
@@ -301,9 +304,9 @@ impl Coordinator {
                 round_counter,
                 work,
             });
-        } else if attempt.unchecked_mask != 0 {
+        } else if !attempt.unchecked_mask.is_empty() {
             self.queue_check(round_counter, Urgency::Background);
-        } else if attempt.pending_mask == 0 {
+        } else if attempt.pending_mask.is_empty() {
             self.remove_attempt(round_counter);
         }
     }
@@ -345,13 +348,13 @@ impl Coordinator {
         let stalled_mask = attempt.pending_mask & attempt.late_mask;
         // So many stalls have a common cause, which covering sets would not hide.
         if std::mem::replace(&mut attempt.has_recorded_stalls, true)
-            || stalled_mask.count_ones() as usize >= MAX_SET_COUNT
+            || stalled_mask.len() >= MAX_SET_COUNT
         {
             return;
         }
         for slot in &attempt.slots {
             if let Some(class) = slot.silence_class {
-                let has_stalled = has_member(stalled_mask, slot.member);
+                let has_stalled = stalled_mask.contains(slot.member);
                 self.signers.stall_risk.record_package(class, has_stalled);
             }
         }
@@ -361,9 +364,9 @@ impl Coordinator {
         self.record_stalls(round_counter);
         let attempt = &self.attempts[round_counter];
         let cleared_mask = match attempt.prepared {
-            None => u64::MAX,
-            Some(_) if attempt.has_culprit => 0,
-            Some(_) => build_mask(attempt.envelopes.iter().map(|(member, _)| *member)),
+            None => !MemberMask::EMPTY,
+            Some(_) if attempt.has_culprit => MemberMask::EMPTY,
+            Some(_) => MemberMask::from_iter(attempt.envelopes.iter().map(|(member, _)| *member)),
         };
         (self.open_cases).remove_selections(attempt.group_index, round_counter, cleared_mask);
         for slot in attempt.iter_slots(attempt.pending_mask) {

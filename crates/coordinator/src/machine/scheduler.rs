@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use frostproof_flow::{Cost, ROUND_COST, SizeClass};
-use frostproof_protocol::{Priority, RoundId, wire::TrafficClass};
+use frostproof_protocol::{MemberMask, Priority, RoundId, wire::TrafficClass};
 
 use super::Coordinator;
 use crate::{
@@ -12,7 +12,6 @@ use crate::{
     covering::{MAX_SET_COUNT, select_extra_set},
     failure::Failure,
     job::Work,
-    member_mask::{build_mask, has_member, iter_members},
     requests::MAX_BATCH_SIZE,
     selection::{Candidate, Candidates, Health, Rank},
     signers::{MAX_MEASURED_TIMEOUT, RESERVE_SIZE, SILENCE_TIMEOUT, estimate_service_time},
@@ -27,7 +26,7 @@ const MAX_TRANSFER_COST: Cost = 128 << 20;
 
 /// The capacity that a request lacks.
 enum Wait {
-    Members(u64),
+    Members(MemberMask),
     Uplink,
 }
 
@@ -57,7 +56,7 @@ impl Coordinator {
             .select_class(|class| self.preparing_costs[class as usize] < MAX_PREPARING_COST)
             && let Some(serial) = self.requests.peek_next(class)
         {
-            if self.is_declined_by_policy(serial, 0) {
+            if self.is_declined_by_policy(serial, MemberMask::EMPTY) {
                 self.requests[serial].remove_old_policy_declines(now);
             }
             match self.serve_request(now, serial) {
@@ -72,7 +71,7 @@ impl Coordinator {
                 Err(Wait::Members(awaited_mask)) => {
                     self.requests.pause_group(serial);
                     let group_index = self.requests[serial].group_index;
-                    for member in iter_members(awaited_mask) {
+                    for member in awaited_mask.iter() {
                         let signer_index = self.groups[group_index].get_signer_index(member);
                         self.signers
                             .wait_for_capacity(now, signer_index, class, group_index);
@@ -88,7 +87,7 @@ impl Coordinator {
         &mut self,
         now: Duration,
         serial: u64,
-    ) -> Result<Option<(Candidates, u64)>, Wait> {
+    ) -> Result<Option<(Candidates, MemberMask)>, Wait> {
         let request_id = self.requests[serial].dispatch.request_id;
         let progress = self.attempts.compute_progress(serial, request_id);
         let hold = self.holds.get_remaining_attempt_count(request_id);
@@ -123,7 +122,7 @@ impl Coordinator {
             let responsive_mask = candidates
                 .build_mask(|item| item.rank.health != Health::Silent && !item.rank.is_cheater);
             let mask = usable_mask & capacity_mask & responsive_mask;
-            if usable_mask.count_ones() as usize >= candidates.threshold
+            if usable_mask.len() >= candidates.threshold
                 && self.try_ask_remaining_members(now, serial, mask, &progress)
             {
                 return Ok(None);
@@ -131,7 +130,7 @@ impl Coordinator {
         }
         let request = &self.requests[serial];
         let is_backoff_over = request.is_backoff_over(now);
-        if (usable_mask.count_ones() as usize) < candidates.threshold {
+        if usable_mask.len() < candidates.threshold {
             if !progress.is_awaiting_reply
                 && self.try_ask_remaining_members(
                     now,
@@ -143,8 +142,7 @@ impl Coordinator {
                 return Ok(None);
             }
             // Members that are only late get one backoff, since a dispatch elsewhere adds to their load.
-            let may_recover =
-                (usable_mask | progress.overdue_mask).count_ones() as usize >= candidates.threshold;
+            let may_recover = (usable_mask | progress.overdue_mask).len() >= candidates.threshold;
             if is_backoff_over || !progress.is_awaiting_reply && !may_recover {
                 self.report_blocked_request(serial, usable_mask);
             }
@@ -216,12 +214,12 @@ impl Coordinator {
         now: Duration,
         first_serial: u64,
         candidates: &Candidates,
-        mask: u64,
+        mask: MemberMask,
     ) {
         let first = &self.requests[first_serial];
         let (class, group_index) = (first.class, first.group_index);
         for _ in 1..MAX_BATCH_SIZE {
-            let has_commitments = iter_members(mask).all(|member| {
+            let has_commitments = mask.iter().all(|member| {
                 let signer = &self.signers[self.groups[group_index].get_signer_index(member)];
                 (signer.get_ready_link()).is_some_and(|link| link.has_commitment(class))
             });
@@ -246,7 +244,7 @@ impl Coordinator {
             let (sent_at, overdue_mask) =
                 (attempt.sent_at, attempt.pending_mask & attempt.late_mask);
             attempt.can_complete()
-                && overdue_mask != 0
+                && !overdue_mask.is_empty()
                 && attempt.iter_slots(overdue_mask).all(|slot| {
                     (slot.timeout..slot.compute_extended_timeout(attempt, &self.signers))
                         .contains(&(now - sent_at))
@@ -257,7 +255,8 @@ impl Coordinator {
     /// Packages that are sent into a partition all arrive at its end, when they are obsolete. So
     /// while no signer answers, only each group's oldest request continues.
     fn is_behind_partition(&self, now: Duration, serial: u64, progress: &Progress) -> bool {
-        let is_unanswered = progress.overdue_mask != 0 && self.requests[serial].answered_mask == 0;
+        let is_unanswered =
+            !progress.overdue_mask.is_empty() && self.requests[serial].answered_mask.is_empty();
         (self.signers.is_isolated(now) || is_unanswered && self.signers.are_all_quiet(now))
             && !self.requests.is_oldest_in_group(serial)
     }
@@ -299,7 +298,7 @@ impl Coordinator {
         now: Duration,
         serial: u64,
         candidates: &Candidates,
-        first_mask: u64,
+        first_mask: MemberMask,
     ) {
         let set_count = 1 + usize::from(
             self.start_probe(now, serial, candidates, first_mask)
@@ -341,14 +340,14 @@ impl Coordinator {
 
     /// Starts an extra set if every live attempt awaits a member of `due_mask`, and some attempt only
     /// one. Several late members in each show queueing, to which the set would add.
-    pub(super) fn cover_late_member(&mut self, now: Duration, serial: u64, due_mask: u64) {
+    pub(super) fn cover_late_member(&mut self, now: Duration, serial: u64, due_mask: MemberMask) {
         let Some(request) = self.requests.get(serial) else {
             return;
         };
         let iter_late_masks =
             || (self.attempts.iter_live_pending_masks(serial)).map(|mask| mask & due_mask);
-        if iter_late_masks().map(u64::count_ones).min() != Some(1)
-            || request.since_dispatch.failed_mask != 0
+        if iter_late_masks().map(MemberMask::len).min() != Some(1)
+            || !request.since_dispatch.failed_mask.is_empty()
             || self.requests.is_in_burst(request)
             || (self
                 .holds
@@ -373,7 +372,7 @@ impl Coordinator {
         now: Duration,
         serial: u64,
         candidates: &Candidates,
-        first_mask: u64,
+        first_mask: MemberMask,
     ) -> Option<()> {
         let group = &self.groups[self.requests[serial].group_index];
         let (member, signer_index) = (candidates.iter_masked(!first_mask))
@@ -385,7 +384,7 @@ impl Coordinator {
         let candidates = self.collect_candidates(now, serial, &Progress::default());
         let healthy_mask =
             candidates.build_mask(|item| item.has_capacity && item.rank == Rank::default());
-        let mask = candidates.fill_set([1 << member, healthy_mask])?;
+        let mask = candidates.fill_set([MemberMask::from_member(member), healthy_mask])?;
         self.signers[signer_index].demotion.restart_backoff(now);
         self.start_attempt(now, serial, &candidates, mask, AttemptKind::Probe);
         Some(())
@@ -406,7 +405,7 @@ impl Coordinator {
         now: Duration,
         serial: u64,
         progress: &Progress,
-        mut omitted_mask: u64,
+        mut omitted_mask: MemberMask,
     ) -> Candidates {
         let request = &self.requests[serial];
         let request_id = request.dispatch.request_id;
@@ -443,7 +442,7 @@ impl Coordinator {
             .div_ceil(member_count)
             + RESERVE_SIZE * usize::from(bulk_count > 0);
         for (member, signer_index) in group.iter_members() {
-            if !has_member(group.excluded_mask, member) {
+            if !group.excluded_mask.contains(member) {
                 self.signers.refill_pool(now, signer_index, needed_count);
             }
         }
@@ -455,7 +454,7 @@ impl Coordinator {
         now: Duration,
         serial: u64,
         candidates: &Candidates,
-        mask: u64,
+        mask: MemberMask,
         kind: AttemptKind,
     ) {
         let request = &self.requests[serial];
@@ -470,7 +469,7 @@ impl Coordinator {
             [class, TrafficClass::Single].map(|class| self.signers.get_timeout_margin(class));
         let request = &mut self.requests[serial];
         let (group, cost) = (&self.groups[request.group_index], request.get_cost());
-        assert_eq!(mask & group.excluded_mask, 0);
+        assert_eq!(mask & group.excluded_mask, MemberMask::EMPTY);
         let mut slots = Vec::from_iter(candidates.iter_masked(mask).map(|candidate| {
             let signer_index = group.get_signer_index(candidate.member);
             let link = self.signers[signer_index].get_link_mut();
@@ -513,14 +512,14 @@ impl Coordinator {
             is_live: kind != AttemptKind::Probe,
             aggregation: Aggregation::NotStarted,
             pending_mask: mask,
-            expired_mask: 0,
-            late_mask: 0,
-            unchecked_mask: 0,
+            expired_mask: MemberMask::EMPTY,
+            late_mask: MemberMask::EMPTY,
+            unchecked_mask: MemberMask::EMPTY,
             has_culprit: false,
             has_recorded_stalls: false,
             timer_deadline: None,
         });
-        let commitments = iter_members(mask).map(|member| {
+        let commitments = mask.iter().map(|member| {
             let link = self.signers[group.get_signer_index(member)].get_link_mut();
             link.add_round(round_counter, class, cost);
             (
@@ -570,11 +569,11 @@ impl Coordinator {
         &mut self,
         now: Duration,
         round_counter: u64,
-        result: Result<Arc<PreparedRound>, u64>,
+        result: Result<Arc<PreparedRound>, MemberMask>,
     ) {
         let attempt = &mut self.attempts[round_counter];
         self.preparing_costs[attempt.class as usize] -= attempt.cost;
-        let is_connected = attempt.pending_mask.count_ones() as usize == attempt.slots.len();
+        let is_connected = attempt.pending_mask.len() == attempt.slots.len();
         match result {
             Ok(prepared) if is_connected => {
                 (self.packages).add_round(attempt, &self.signers, prepared.build_sign_request());
@@ -582,7 +581,7 @@ impl Coordinator {
                 self.attempts.update_timer(round_counter);
             }
             _ => {
-                for member in iter_members(result.err().unwrap_or(0)) {
+                for member in result.err().unwrap_or_default().iter() {
                     self.fail_member(now, round_counter, member, Failure::InvalidCommitment);
                 }
                 self.remove_attempt(round_counter);
@@ -590,9 +589,9 @@ impl Coordinator {
         }
     }
 
-    fn report_blocked_request(&mut self, serial: u64, usable_mask: u64) {
+    fn report_blocked_request(&mut self, serial: u64, usable_mask: MemberMask) {
         if !self.warm_up.is_warm()
-            || self.is_declined_by_policy(serial, 0)
+            || self.is_declined_by_policy(serial, MemberMask::EMPTY)
             || std::mem::replace(
                 &mut self.requests[serial].since_dispatch.has_reported_blocked,
                 true,
@@ -607,7 +606,7 @@ impl Coordinator {
             let members = group
                 .iter_members()
                 .filter(|(_, index)| self.signers[*index].get_ready_link().is_some() == is_ready);
-            build_mask(members.map(|(member, _)| member))
+            MemberMask::from_iter(members.map(|(member, _)| member))
                 & !(group.excluded_mask | omitted_mask | usable_mask)
         });
         self.metrics.unable_requests.inc();

@@ -4,18 +4,14 @@ use std::{cell::OnceCell, collections::BTreeMap, sync::Arc, time::Duration};
 
 use frostproof_flow::{Cost, SizeClass, compute_cost};
 use frostproof_protocol::{
-    Canonical, Hash, MemberIndex, PolicyDecline, PublicKey, Signed,
+    Canonical, Hash, MemberIndex, MemberMask, PolicyDecline, PublicKey, Signed,
     wire::{
         AttemptSummary, CoordinatorToGateway, Dispatch, MAX_ATTEMPT_SUMMARY_COUNT, TrafficClass,
     },
 };
 
 use super::policy_declines::PolicyDeclines;
-use crate::{
-    AttemptKind,
-    failure::Failure,
-    member_mask::{build_mask, has_member},
-};
+use crate::{AttemptKind, failure::Failure};
 
 pub struct Request {
     pub dispatch: Arc<Dispatch>,
@@ -25,12 +21,12 @@ pub struct Request {
     pub attempt_count: u32,
     pub summaries: Vec<AttemptSummary>,
     pub policy_declines: PolicyDeclines,
-    pub answered_mask: u64,
+    pub answered_mask: MemberMask,
     pub since_dispatch: SinceDispatch,
     /// Each member's failure count and last failure.
     failures: BTreeMap<MemberIndex, (u16, Failure)>,
     /// The members whose next share would not show that they have recovered.
-    distrusted_mask: u64,
+    distrusted_mask: MemberMask,
     statement_hash: OnceCell<Hash>,
     received_at: Duration,
     pub(super) is_queued: bool,
@@ -45,9 +41,9 @@ pub struct SinceDispatch {
     pub has_started: bool,
     pub has_reported_blocked: bool,
     /// The members that have failed, and have not recovered.
-    pub failed_mask: u64,
+    pub failed_mask: MemberMask,
     /// These are selected only to fill a set that asks other members for their declines.
-    pub policy_declined_mask: u64,
+    pub policy_declined_mask: MemberMask,
 }
 
 impl Request {
@@ -59,10 +55,10 @@ impl Request {
             attempt_count: 0,
             summaries: Vec::new(),
             policy_declines: PolicyDeclines::default(),
-            answered_mask: 0,
+            answered_mask: MemberMask::EMPTY,
             since_dispatch: SinceDispatch::default(),
             failures: BTreeMap::new(),
-            distrusted_mask: 0,
+            distrusted_mask: MemberMask::EMPTY,
             statement_hash: OnceCell::new(),
             received_at: now,
             is_queued: false,
@@ -89,10 +85,7 @@ impl Request {
 
     /// Returns whether a share of `member` has spoiled an attempt since the last dispatch.
     pub fn is_spoiled_by(&self, member: MemberIndex) -> bool {
-        has_member(
-            self.distrusted_mask & self.since_dispatch.failed_mask,
-            member,
-        )
+        (self.distrusted_mask & self.since_dispatch.failed_mask).contains(member)
     }
 
     pub fn is_backoff_over(&self, now: Duration) -> bool {
@@ -103,7 +96,7 @@ impl Request {
     pub fn record_attempt(
         &mut self,
         now: Duration,
-        selected_mask: u64,
+        selected_mask: MemberMask,
         kind: AttemptKind,
     ) -> usize {
         self.since_dispatch.has_started = true;
@@ -120,38 +113,38 @@ impl Request {
                     .unwrap_or(u32::MAX),
                 selected_mask,
                 silent_mask: selected_mask,
-                declined_mask: 0,
-                invalid_mask: 0,
+                declined_mask: MemberMask::EMPTY,
+                invalid_mask: MemberMask::EMPTY,
             });
         }
         summary_index
     }
 
     pub fn record_share(&mut self, summary_index: usize, member: MemberIndex) {
-        self.answered_mask |= 1 << member;
+        self.answered_mask.insert(member);
         // Members that are only late thus rank before those that never answer, in the end.
         if let Some((count, _)) = self.failures.get_mut(&member)
-            && !has_member(self.distrusted_mask, member)
+            && !self.distrusted_mask.contains(member)
         {
             *count = count.saturating_sub(1);
         }
-        self.since_dispatch.failed_mask &= !(1 << member) | self.distrusted_mask;
+        self.since_dispatch.failed_mask &= !MemberMask::from_member(member) | self.distrusted_mask;
         self.policy_declines.record_share(member);
         if let Some(summary) = self.summaries.get_mut(summary_index) {
-            summary.silent_mask &= !(1 << member);
+            summary.silent_mask.remove(member);
         }
     }
 
     pub fn record_failure(&mut self, summary_index: usize, member: MemberIndex, failure: Failure) {
         let count = self.get_failure_count(member).saturating_add(1);
         self.failures.insert(member, (count, failure));
-        let to_mask = |holds: bool| u64::from(holds) << member;
+        let to_mask = |holds: bool| MemberMask::from_iter(holds.then_some(member));
         let invalid_mask = to_mask(failure == Failure::InvalidShare);
         let declined_mask = to_mask(is_decline(failure));
         if !matches!(failure, Failure::PolicyDecline | Failure::Timeout) {
             self.policy_declines.end_confirmation(member);
         }
-        self.since_dispatch.failed_mask |= 1 << member;
+        self.since_dispatch.failed_mask.insert(member);
         self.since_dispatch.policy_declined_mask |= to_mask(failure == Failure::PolicyDecline);
         self.distrusted_mask |= invalid_mask
             | to_mask(matches!(
@@ -199,14 +192,14 @@ impl Request {
     /// `unusable_mask` has the connected members that no attempt could select.
     pub fn build_blocked_message(
         &self,
-        offline_mask: u64,
-        unusable_mask: u64,
+        offline_mask: MemberMask,
+        unusable_mask: MemberMask,
     ) -> CoordinatorToGateway {
         let failed_mask = unusable_mask & self.since_dispatch.failed_mask;
         let declines = (self.failures.iter())
             .map(|(member, (_, failure))| (*member, *failure))
-            .filter(|(member, failure)| has_member(failed_mask, *member) && is_decline(*failure));
-        let declined_mask = build_mask(declines.clone().map(|entry| entry.0));
+            .filter(|(member, failure)| failed_mask.contains(*member) && is_decline(*failure));
+        let declined_mask = MemberMask::from_iter(declines.clone().map(|entry| entry.0));
         CoordinatorToGateway::Blocked {
             request_id: self.dispatch.request_id,
             offline_mask,

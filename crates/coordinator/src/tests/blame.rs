@@ -10,7 +10,7 @@ use super::{
     network::{Cryptography, Network, create_single_set_config, ms},
     scripted_signer::Behavior,
 };
-use crate::{Event, Input, member_mask::has_member};
+use crate::{Event, Input};
 
 /// Members 0 to 9 are the first choice.
 fn start_network() -> Network {
@@ -275,7 +275,7 @@ fn open_case_holds_its_request_until_it_is_closed() {
     assert_eq!(network.list_attempts(), []);
     network.broadcast_from_gateway(GatewayToCoordinator::CaseClosed { case_id });
     network.run_for(ms(0));
-    assert!(!has_member(network.list_attempts()[0].1, 2));
+    assert!(!network.list_attempts()[0].1.contains(2_u8));
 }
 
 #[test]

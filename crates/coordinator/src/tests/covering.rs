@@ -7,7 +7,7 @@ use super::{
     network::{Cryptography, Network, create_single_set_config, ms},
     scripted_signer::Behavior,
 };
-use crate::{AttemptKind, Input, SchedulingConfig, member_mask::has_member};
+use crate::{AttemptKind, Input, SchedulingConfig};
 
 /// Returns the extra sets per request. All members are distant, so a covered request has two.
 fn measure_extra_sets(network: &mut Network, requests_per_second: u32) -> f64 {
@@ -156,12 +156,8 @@ fn fourth_set_omits_members_with_three_unchecked_shares() {
         network.submit_requests(0, 1);
         network.run_for(ms(88));
         let masks = Vec::from_iter(network.list_attempts().iter().map(|attempt| attempt.1));
-        let counts = (0..14).map(|member| {
-            masks
-                .iter()
-                .filter(|mask| has_member(**mask, member))
-                .count()
-        });
+        let counts =
+            (0..14_u8).map(|member| masks.iter().filter(|mask| mask.contains(member)).count());
         assert_eq!(counts.max(), Some(3), "{signer_index}: {masks:?}");
     }
 }
@@ -190,7 +186,7 @@ fn hidden_cheater_is_in_at_most_three_attempts_of_a_request() {
         network.set_behavior(0..1, Behavior::InvalidShare);
         assert!(network.sign_request().attempt_count > 3);
         let attempts = network.list_attempts().into_iter();
-        attempts.filter(|attempt| has_member(attempt.1, 0)).count()
+        attempts.filter(|attempt| attempt.1.contains(0_u8)).count()
     });
     assert_eq!(spoiled_counts, [3, 3]);
 }

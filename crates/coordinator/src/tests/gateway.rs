@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use frostproof_dealer::{DealerOptions, Deployment};
 use frostproof_protocol::{
-    Hash, Manifest, Priority, PublicKey, RequestId, Signature, Signed, Statement, get_public_key,
+    Hash, Manifest, MemberMask, Priority, PublicKey, RequestId, Signature, Signed, Statement,
+    get_public_key,
     wire::{
         CoordinatorToGateway, DeclineQuery, DeclineReason, DeclineStatus, GatewayToCoordinator,
         RoundOutcome, SignerToCoordinator,
@@ -103,9 +104,7 @@ fn reports_blocked_once_and_signs_when_a_tenth_member_connects() {
     assert!(matches!(
         network.gateway_messages[..],
         [CoordinatorToGateway::Blocked {
-            offline_mask: 0b11_1111,
-            ..
-        }]
+            offline_mask, .. }] if offline_mask.to_bits() == 0b11_1111
     ));
     assert_eq!(network.signed_count, 0);
     network.connect_signer(0);
@@ -127,9 +126,9 @@ fn blocked_report_names_each_member_and_its_reason() {
         .retain(|message| !matches!(message, CoordinatorToGateway::SlowSigners(_)));
     let [
         CoordinatorToGateway::Blocked {
-            offline_mask: 0b1,
-            declined_mask: 0b110,
-            silent_mask: 0b11_1000,
+            offline_mask,
+            declined_mask,
+            silent_mask,
             declines,
             decline_reasons,
             ..
@@ -138,6 +137,8 @@ fn blocked_report_names_each_member_and_its_reason() {
     else {
         panic!("unexpected messages {:?}", network.gateway_messages);
     };
+    let masks = [offline_mask, declined_mask, silent_mask].map(|mask| mask.to_bits());
+    assert_eq!(masks, [0b1, 0b110, 0b11_1000]);
     assert!(matches!(declines[..], [(2, _)]));
     assert_eq!(decline_reasons, &[(1, DeclineReason::HookUnavailable)]);
 }
@@ -214,7 +215,7 @@ fn manifest_update_adds_a_group_with_its_earlier_exclusion_and_retires_a_signer(
     network.coordinators[0].handle_manifest(network.now, manifest);
     network.submit_requests(1, 1);
     network.wait_until_signed();
-    assert_eq!(network.list_attempts()[0].1 & 0b11, 0);
+    assert_eq!(network.list_attempts()[0].1.to_bits() & 0b11, 0);
 }
 
 #[test]
@@ -329,7 +330,7 @@ fn omitted_members_join_no_attempt_until_a_dispatch_of_a_leader_that_omits_none(
     network.start();
     network.broadcast_from_gateway(GatewayToCoordinator::OmitMembers {
         descriptor_hash: network.get_group(0).descriptor_hash,
-        member_mask: 0b1111,
+        member_mask: MemberMask::from_bits(0b1111),
     });
     network.sign_request();
     network.set_behavior(4..6, Behavior::WithholdShares);
@@ -339,7 +340,9 @@ fn omitted_members_join_no_attempt_until_a_dispatch_of_a_leader_that_omits_none(
     network.run_for(ms(1000));
     let attempts = network.list_attempts();
     assert!(
-        attempts.iter().all(|(_, mask, _)| mask & 0b1111 == 0),
+        attempts
+            .iter()
+            .all(|(_, mask, _)| mask.to_bits() & 0b1111 == 0),
         "{attempts:?}"
     );
     assert_eq!(network.signed_count, 1);
@@ -441,12 +444,16 @@ fn idle_coordinator_avoids_the_signers_of_a_degraded_region_until_they_recover()
     network.sign_request();
     let attempts = network.list_attempts();
     assert_eq!(attempts.len(), 3, "the spare members form extra sets");
-    assert!(attempts.iter().all(|(_, mask, _)| mask & 0b111 == 0));
+    assert!(
+        attempts
+            .iter()
+            .all(|(_, mask, _)| mask.to_bits() & 0b111 == 0)
+    );
 
     set_region_round_trip(&mut network, ms(60));
     network.run_for(ms(2000));
     network.sign_request();
-    assert_eq!(network.list_attempts()[3].1 & 0b111, 0b111);
+    assert_eq!(network.list_attempts()[3].1.to_bits() & 0b111, 0b111);
 }
 
 #[test]

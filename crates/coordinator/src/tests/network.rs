@@ -11,8 +11,8 @@ use std::{
 use frostproof_dealer::{DealerOptions, Deployment};
 use frostproof_formats::build_message;
 use frostproof_protocol::{
-    Group, Manifest, Priority, PublicKey, RequestId, RequesterSignature, Signature, Statement,
-    get_public_key, verify_signature,
+    Group, Manifest, MemberMask, Priority, PublicKey, RequestId, RequesterSignature, Signature,
+    Statement, get_public_key, verify_signature,
     wire::{
         CoordinatorToGateway, CoordinatorToSigner, Dispatch, DispatchBatch, GatewayToCoordinator,
         SignerToCoordinator, TrafficClass,
@@ -268,7 +268,7 @@ impl Network {
     }
 
     /// Returns the start time, the member mask and the kind of each attempt.
-    pub fn list_attempts(&self) -> Vec<(Duration, u64, AttemptKind)> {
+    pub fn list_attempts(&self) -> Vec<(Duration, MemberMask, AttemptKind)> {
         (self.events.iter())
             .filter_map(|&(time, event)| match event {
                 Event::AttemptStarted {

@@ -10,7 +10,7 @@ use super::{
     network::{Cryptography, Network, create_single_set_config, ms},
     scripted_signer::Behavior,
 };
-use crate::{AttemptKind, ExtraSets, Input, SchedulingConfig, member_mask::has_member};
+use crate::{AttemptKind, ExtraSets, Input, SchedulingConfig};
 
 fn start_network(config: SchedulingConfig) -> Network {
     let mut network = Network::new(config);
@@ -117,7 +117,10 @@ fn paused_members_regain_their_rank() {
     network.run_for(ms(5000));
     network.sign_request();
     let (_, mask, kind) = network.list_attempts().pop().unwrap();
-    assert_eq!((mask & 0b11111, kind), (0b11111, AttemptKind::First));
+    assert_eq!(
+        (mask.to_bits() & 0b11111, kind),
+        (0b11111, AttemptKind::First)
+    );
     let slow_signer_counts: Vec<_> = (network.gateway_messages.iter())
         .map(|message| match message {
             CoordinatorToGateway::SlowSigners(signers) => signers.len(),
@@ -147,7 +150,7 @@ fn withholding_member_is_only_probed_until_it_delivers_a_share() {
     network.run_for(ms(10));
     network.sign_request();
     let (_, mask, kind) = network.list_attempts().pop().unwrap();
-    assert!(kind == AttemptKind::First && has_member(mask, 0));
+    assert!(kind == AttemptKind::First && mask.contains(0_u8));
 }
 
 #[test]
@@ -277,7 +280,7 @@ fn late_pongs_do_not_lengthen_a_running_timeout() {
     network.deliver_input(0, Input::Signer(key, offer));
     network.submit_requests(0, 1);
     network.run_for(ms(1));
-    assert!(has_member(network.list_attempts()[0].1, 0));
+    assert!(network.list_attempts()[0].1.contains(0_u8));
     assert!(network.signers[0].ignored_ping_tokens.len() > 8);
     for token in network.signers[0].ignored_ping_tokens.clone() {
         network.deliver_input(0, Input::Signer(key, SignerToCoordinator::Pong { token }));
@@ -302,7 +305,7 @@ fn members_that_pose_as_distant_delay_a_request_by_one_second_at_most() {
     network.set_behavior(5..6, Behavior::Honest);
     network.submit_requests(0, 1);
     network.run_for(ms(0));
-    assert!(has_member(network.list_attempts().pop().unwrap().1, 0));
+    assert!(network.list_attempts().pop().unwrap().1.contains(0_u8));
     network.run_for(ms(1100));
     assert!(network.requests[1].latency.is_some());
 }

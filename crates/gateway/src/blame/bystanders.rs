@@ -3,7 +3,9 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use frostproof_protocol::{CommitmentPackage, Group, PublicKey, wire::OBJECTION_TIMEOUT};
+use frostproof_protocol::{
+    CommitmentPackage, Group, MemberMask, PublicKey, wire::OBJECTION_TIMEOUT,
+};
 use frostproof_transport::LinkVersion;
 
 use crate::context::Context;
@@ -41,16 +43,17 @@ impl Bystanders {
         context: &Context,
         group: &Group,
         package: &CommitmentPackage,
-        member_mask: u64,
+        member_mask: MemberMask,
     ) -> bool {
         let (round_id, descriptor) = (&package.round_id, &group.descriptor);
-        let package_mask = (package.commitments.iter())
+        let package_mask: MemberMask = (package.commitments.iter())
             .filter_map(|entry| descriptor.find_member(&entry.identifier))
-            .fold(0, |mask, (index, _)| mask | 1 << index);
-        member_mask & package_mask == 0
+            .map(|(index, _)| index)
+            .collect();
+        (member_mask & package_mask).is_empty()
             && round_id.get_bound_mask(group) == Some(package_mask)
             && descriptor.iter_members().all(|(index, member)| {
-                member_mask >> index & 1 == 0 || (self.binding_times.get(&member.operator_key)).is_some_and(|time| *time <= context.now.monotonic)
+                !member_mask.contains(index) || (self.binding_times.get(&member.operator_key)).is_some_and(|time| *time <= context.now.monotonic)
             })
             // The more members the groups have, the likelier it is that one id fits two of them.
             && (context.manifest.get_groups().values()).all(|other| {

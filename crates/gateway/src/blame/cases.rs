@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use frostproof_evidence::{ProvenInvalid, verify_accusation};
 use frostproof_flow::{Cost, compute_cost};
 use frostproof_protocol::{
-    Accusation, ExclusionBundle, Group, Hash, Manifest, PublicKey, Signed, Transcript,
+    Accusation, ExclusionBundle, Group, Hash, Manifest, MemberMask, PublicKey, Signed, Transcript,
     wire::{CaseAnswer, GatewayToCoordinator, OBJECTION_TIMEOUT},
 };
 use frostproof_store::{CaseAnswers, CaseKey, CaseRecord, Command, MemberKey};
@@ -37,11 +37,11 @@ pub(super) struct CaseState {
     conviction: Option<ProvenInvalid>,
     accusations: Vec<Signed<Accusation>>,
     /// These three masks include the accused, whose answer is never awaited.
-    accuser_mask: u64,
+    accuser_mask: MemberMask,
     /// In any term.
-    answered_mask: u64,
+    answered_mask: MemberMask,
     /// The members that have answered this leader.
-    heard_mask: u64,
+    heard_mask: MemberMask,
     is_awaiting_objections: bool,
     is_objection_timeout_expired: bool,
     reconnect_interval_count: u32,
@@ -53,7 +53,7 @@ pub(super) struct CaseState {
 
 impl CaseState {
     pub(super) fn new(record: Arc<CaseRecord>, conviction: Option<ProvenInvalid>) -> Self {
-        let accused_mask = 1 << record.key.accused.member;
+        let accused_mask = MemberMask::from_member(record.key.accused.member);
         Self {
             record,
             is_proposed: false,
@@ -97,16 +97,16 @@ impl CaseState {
     }
 
     fn has_heard_members(&self, group: &Group) -> bool {
-        self.heard_mask.count_ones() as usize > group.descriptor.get_required_accuser_count()
+        self.heard_mask.len() > group.descriptor.get_required_accuser_count()
     }
 
     /// A leader that hears nobody may be cut off, so it cannot call any member silent.
     fn has_heard_any_member(&self) -> bool {
-        self.heard_mask.count_ones() > 1
+        self.heard_mask.len() > 1
     }
 
     /// Returns the members for which the case causes no ping and no handover.
-    fn get_unneeded_mask(&self) -> u64 {
+    fn get_unneeded_mask(&self) -> MemberMask {
         match self.has_heard_any_member() {
             true => self.answered_mask,
             false => self.heard_mask,
@@ -118,20 +118,20 @@ impl CaseState {
         &mut self,
         group: &Group,
         accusation: Signed<Accusation>,
-        accuser_mask: u64,
+        accuser_mask: MemberMask,
     ) -> bool {
         let accuser = (self.conviction.as_ref())
             .and_then(|conviction| verify_accusation(group, conviction, &accusation).ok())
-            .filter(|accuser| (accuser_mask & !self.accuser_mask) >> accuser & 1 == 1);
+            .filter(|accuser| (accuser_mask & !self.accuser_mask).contains(*accuser));
         if let Some(accuser) = accuser {
-            self.accuser_mask |= 1 << accuser;
+            self.accuser_mask.insert(accuser);
             self.accusations.push(accusation);
         }
         accuser.is_some()
     }
 
     /// Returns the members from which the case needs nothing more.
-    fn get_settled_mask(&self, group: &Group) -> u64 {
+    fn get_settled_mask(&self, group: &Group) -> MemberMask {
         match self.has_accusations(group) {
             true => self.heard_mask,
             false => self.heard_mask & self.accuser_mask,
@@ -150,7 +150,8 @@ impl CaseState {
                 | context.get_excluded_mask(&group.descriptor_hash)
                 | group.retired_member_mask);
         let package = &self.record.case.proof.package;
-        missing_mask == 0 || bystanders.contains_members(context, group, package, missing_mask)
+        missing_mask.is_empty()
+            || bystanders.contains_members(context, group, package, missing_mask)
     }
 
     fn is_overdue(&self, group: &Group) -> bool {
@@ -228,7 +229,9 @@ impl Blame {
         if case.conviction.is_some() {
             self.send_case(context, key);
         } else if let Some(group) = find_group(context, &key)
-            && context.get_unenrolled_mask(&group) >> key.accused.member & 1 == 0
+            && !context
+                .get_unenrolled_mask(&group)
+                .contains(key.accused.member)
         {
             let content = &case.record.case;
             let judgement = Judgement {
@@ -293,7 +296,8 @@ impl Blame {
         self.advance_case(context, key);
         let case = &self.cases[&key];
         if let Some(group) = find_group(context, &key).filter(|_| case.is_collecting()) {
-            let accused_mask = u64::from(case.send_count == 1) << key.accused.member;
+            let accused_mask =
+                MemberMask::from_iter((case.send_count == 1).then_some(key.accused.member));
             let skipped_mask = case.get_settled_mask(&group) & !accused_mask;
             if case.is_overdue(&group) {
                 // A follower may reach those that stay silent.
@@ -321,7 +325,7 @@ impl Blame {
         for (&key, case) in self.cases.iter().filter(|(_, case)| case.is_collecting()) {
             if let Some(group) = find_group(context, &key)
                 && let Some((member, _)) = group.descriptor.find_operator(&signer)
-                && case.get_settled_mask(&group) >> member & 1 == 0
+                && !case.get_settled_mask(&group).contains(member)
                 && self.send_timers.contains(&key)
             {
                 self.send_timers.cancel(key);
@@ -358,14 +362,14 @@ impl Blame {
             return;
         };
         let previous_masks = (case.answered_mask, case.accuser_mask);
-        case.answered_mask |= 1 << member;
-        case.heard_mask |= 1 << member;
+        case.answered_mask.insert(member);
+        case.heard_mask.insert(member);
         if let Some(accusation) = accusation
             // P3: no checker proves a bundle without the enrollments of its accusers.
-            && (case.accuser_mask | context.get_unenrolled_mask(&group)) >> member & 1 == 0
+            && !(case.accuser_mask | context.get_unenrolled_mask(&group)).contains(member)
             && !case.has_accusations(&group)
             && !self.budgets.is_exhausted(context, &sender)
-            && !case.try_add_accusation(&group, accusation, 1 << member)
+            && !case.try_add_accusation(&group, accusation, MemberMask::from_member(member))
         {
             self.budgets.charge(context, sender);
         }

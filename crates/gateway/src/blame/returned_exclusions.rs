@@ -97,7 +97,7 @@ impl ReturnedExclusions {
             descriptor_hash,
             member,
         };
-        let is_excluded = context.get_excluded_mask(&descriptor_hash) >> member & 1 == 1;
+        let is_excluded = context.get_excluded_mask(&descriptor_hash).contains(member);
         (!is_excluded && !self.proposed_keys.contains(&key)).then_some(key)
     }
 }

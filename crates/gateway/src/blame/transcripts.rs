@@ -84,7 +84,7 @@ impl Blame {
         // stays unacknowledged, so its coordinator omits that member and repeats the report.
         let unenrolled_mask = context.get_unenrolled_mask(&group);
         let unenrolled_count = keyed_envelopes
-            .extract_if(.., |key, _| unenrolled_mask >> key.accused.member & 1 == 1)
+            .extract_if(.., |key, _| unenrolled_mask.contains(key.accused.member))
             .count();
         if unenrolled_count > 0 && keyed_envelopes.is_empty() {
             return;
@@ -122,7 +122,9 @@ impl Blame {
     ) -> bool {
         (self.iter_member_cases(accused))
             .all(|(_, case)| case.get_coordinator_key() != coordinator_key)
-            && context.get_excluded_mask(&accused.descriptor_hash) >> accused.member & 1 == 0
+            && !context
+                .get_excluded_mask(&accused.descriptor_hash)
+                .contains(accused.member)
             && !context.banned_coordinators.contains(&coordinator_key)
     }
 

@@ -7,7 +7,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use frostproof_protocol::{
-    Group, Hash, MemberIndex, PolicyDecline, PolicyReason, PublicKey, RequestId, Signed,
+    Group, Hash, MemberIndex, MemberMask, PolicyDecline, PolicyReason, PublicKey, RequestId,
+    Signed,
     wire::{
         CurrentDecline, DeclineQuery, DeclineStatus, GatewayToCoordinator, GatewayToSigner,
         SLOW_HOOK_DURATION,
@@ -35,9 +36,9 @@ pub(crate) struct DeclineAnswer {
 /// The queries that follow one report, or one `SlowDenial`.
 pub(super) struct Confirmation {
     confirmed_declines: BTreeMap<MemberIndex, PolicyReason>,
-    awaited_mask: u64,
+    awaited_mask: MemberMask,
     /// The members whose denying hook may have started before `request_received_at`.
-    early_denial_mask: u64,
+    early_denial_mask: MemberMask,
     /// A hook's verdict can change without its signer's knowledge, so an earlier one does not count.
     /// It stays valid for the hook's duration, since a repetition would be as old as that.
     min_verdict_time: Duration,
@@ -51,7 +52,7 @@ struct RelayedQuery {
     sent_at: Duration,
     nonce: Hash,
     /// The members of which an answer has been checked, which bounds the verifications.
-    checked_mask: u64,
+    checked_mask: MemberMask,
 }
 
 #[derive(Default)]
@@ -159,7 +160,7 @@ impl Dispatcher {
         confirmation.relayed_query = Some(RelayedQuery {
             sent_at: context.now.monotonic,
             nonce,
-            checked_mask: 0,
+            checked_mask: MemberMask::EMPTY,
         });
         let message = GatewayToCoordinator::QueryDecline { query, nonce };
         context.send_to_coordinator(self.coordinators[index].key, message);
@@ -189,11 +190,11 @@ impl Dispatcher {
         let relayed = confirmation.relayed_query.as_mut()?;
         if (query, nonce) != (expected_query, relayed.nonce)
             || now > relayed.sent_at + RELAY_TIMEOUT
-            || (confirmation.awaited_mask & !relayed.checked_mask) >> member_index & 1 == 0
+            || !(confirmation.awaited_mask & !relayed.checked_mask).contains(member_index)
         {
             return None;
         }
-        relayed.checked_mask |= 1 << member_index;
+        relayed.checked_mask.insert(member_index);
         status.verify(operator_key).ok()?;
         let answer = DeclineAnswer {
             decline,
@@ -242,10 +243,9 @@ impl Dispatcher {
         let result = find_refusal(context, group, &declines);
         let possible_mask = declines.iter().fold(
             confirmation.awaited_mask | context.get_excluded_mask(&group.descriptor_hash),
-            |mask, (member_index, _)| mask | 1 << member_index,
+            |mask, (member_index, _)| mask | MemberMask::from_member(*member_index),
         );
-        let is_sufficient =
-            |mask: u64| mask.count_ones() as usize > group.descriptor.get_fault_tolerance();
+        let is_sufficient = |mask: MemberMask| mask.len() > group.descriptor.get_fault_tolerance();
         if result.is_none() && is_sufficient(possible_mask) {
             return None;
         }
@@ -296,20 +296,20 @@ impl Confirmation {
         };
         let excluded_mask = context.get_excluded_mask(&group.descriptor_hash);
         // The coordinator reaches these members, even if the leader has no link to them.
-        let mut awaited_mask = (reported_declines.iter())
-            .fold(0, |mask, (index, _)| mask | 1 << index)
-            & !excluded_mask;
+        let mut awaited_mask =
+            MemberMask::from_iter(reported_declines.iter().map(|(index, _)| *index))
+                & !excluded_mask;
         for (member_index, member) in group.descriptor.iter_members() {
             let key = member.operator_key;
-            if excluded_mask >> member_index & 1 == 0 && context.connected_signers.contains(&key) {
-                awaited_mask |= 1 << member_index;
+            if !excluded_mask.contains(member_index) && context.connected_signers.contains(&key) {
+                awaited_mask.insert(member_index);
                 (context.outputs).push_back(Output::SendToSigner(key, query.clone()));
             }
         }
         Box::new(Self {
             confirmed_declines: BTreeMap::new(),
             awaited_mask,
-            early_denial_mask: 0,
+            early_denial_mask: MemberMask::EMPTY,
             min_verdict_time: started_at.saturating_sub(FULL_TIMEOUT),
             request_received_at: pending.received_at,
             expires_at: context.now.monotonic + FULL_TIMEOUT,
@@ -331,10 +331,10 @@ impl Confirmation {
         member_index: MemberIndex,
         answer: &DeclineAnswer,
     ) -> bool {
-        if self.awaited_mask >> member_index & 1 == 0 || self.expires_at < now {
+        if !self.awaited_mask.contains(member_index) || self.expires_at < now {
             return false;
         }
-        self.awaited_mask &= !(1 << member_index);
+        self.awaited_mask.remove(member_index);
         let reason = match answer.decline {
             Some(decline) if decline.reason == PolicyReason::DeniedByHook => {
                 let [age, hook_duration] =
@@ -343,7 +343,7 @@ impl Confirmation {
                     .query_sent_at
                     .checked_sub(age.saturating_add(hook_duration));
                 let is_early = min_start_time < Some(self.request_received_at);
-                self.early_denial_mask |= u64::from(is_early) << member_index;
+                self.early_denial_mask |= MemberMask::from_iter(is_early.then_some(member_index));
                 let is_recent = age.saturating_sub(hook_duration) <= now - self.min_verdict_time;
                 (is_recent && !is_early).then_some(decline.reason)
             }

@@ -140,14 +140,12 @@ pub(super) fn find_refusal(
         });
     }
     let excluded_mask = context.get_excluded_mask(&group.descriptor_hash);
-    let unusable_mask = declines
-        .iter()
-        .fold(excluded_mask, |mask, (index, _)| mask | 1 << index);
+    let unusable_mask = excluded_mask | declines.iter().map(|(index, _)| *index).collect();
     let fault_tolerance = group.descriptor.get_fault_tolerance();
-    if unusable_mask.count_ones() as usize <= fault_tolerance {
+    if unusable_mask.len() <= fault_tolerance {
         return None;
     }
-    let excluded_count = excluded_mask.count_ones() as usize;
+    let excluded_count = excluded_mask.len();
     let summary = format!(
         "{} of {} members are needed and {excluded_count} are excluded",
         group.descriptor.threshold,

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use frostproof_frost::SignatureVerifier;
 use frostproof_protocol::{
-    RequestId,
+    MemberMask, RequestId,
     wire::{GatewayToCoordinator, MAX_ATTEMPT_SUMMARY_COUNT, SignedRequest, TrafficClass},
 };
 use frostproof_store::{Command, RequestResult};
@@ -233,8 +233,8 @@ impl Dispatcher {
         context: &mut Context,
         index: CoordinatorIndex,
         id: RequestId,
-        offline_mask: u64,
-        declined_mask: u64,
+        offline_mask: MemberMask,
+        declined_mask: MemberMask,
     ) {
         self.coordinators[index].last_answer_at = Some(context.now.monotonic);
         if !self.coordinators[index].request_ids.contains(&id) {
@@ -249,13 +249,16 @@ impl Dispatcher {
             // P4: all that keep it would select a returning cheater at the same time.
             let awaits_offline_members = pending.was_suspended
                 && (pending.dispatches.iter()).all(|record| !record.get_state().is_parked());
-            let unusable_mask = (offline_mask * u64::from(!awaits_offline_members))
+            let absent_mask = if awaits_offline_members {
+                MemberMask::EMPTY
+            } else {
+                offline_mask
+            };
+            let unusable_mask = absent_mask
                 | declined_mask
                 | context.get_excluded_mask(&group.descriptor_hash)
                 | context.get_omitted_mask(group);
-            let state = match unusable_mask.count_ones() as usize
-                > group.descriptor.get_fault_tolerance()
-            {
+            let state = match unusable_mask.len() > group.descriptor.get_fault_tolerance() {
                 true => DispatchState::Closed,
                 false => DispatchState::Blocked,
             };

@@ -128,13 +128,16 @@ fn compare_groups(
     let (mut reports, mut affected_groups) = (Vec::new(), Vec::new());
     let groups = (manifest.get_ordered_groups().iter()).zip(reader.list_unenrolled_masks(manifest));
     for (group, unenrolled_mask) in groups.filter(|(group, _)| !group.retired) {
-        let reported_mask = reported_masks.get(group.get_id()).copied().unwrap_or(0);
+        let reported_mask = reported_masks
+            .get(group.get_id())
+            .copied()
+            .unwrap_or_default();
         let excluded_mask = reader.get_excluded_mask(&group.descriptor_hash);
         let report = outages.create_report(group, excluded_mask, reported_mask, || unenrolled_mask);
         let mask = report
             .as_ref()
             .map_or(reported_mask, |report| report.unavailable_mask);
-        if mask != 0 {
+        if !mask.is_empty() {
             affected_groups.push((
                 count_spare_members(group, mask | unenrolled_mask),
                 group,
@@ -150,7 +153,7 @@ fn compare_groups(
         });
     let members = weakest_groups.flat_map(|(spare_count, group, mask)| {
         (group.member_names.iter().enumerate())
-            .filter(move |(index, _)| mask >> index & 1 == 1)
+            .filter(move |(index, _)| mask.contains(*index))
             .map(move |(_, member)| (group.get_id().clone(), member.clone(), spare_count))
     });
     Ok((reports, members.collect()))

@@ -46,7 +46,10 @@ fn create_upgraded_harness() -> Harness {
 /// Binds the id of `round` to a set of `group_id`. Its shares do not depend on the id.
 fn bind_round(harness: &Harness, round: &mut FixtureRound, group_id: &str, member_mask: u64) {
     let group = harness.manifest.get_group(group_id).unwrap();
-    round.package.round_id = round.package.round_id.bind_members(group, member_mask);
+    round.package.round_id = round
+        .package
+        .round_id
+        .bind_members(group, MemberMask::from_bits(member_mask));
     let header = RoundHeader {
         round_id: round.package.round_id,
         package_hash: round.package.compute_hash(),
@@ -209,7 +212,7 @@ fn round_id_that_fits_two_large_groups_waits_for_all_members() {
         .map(|hash| u64::from_le_bytes(*hash.0.first_chunk().unwrap()) >> 1 | 0b11)
         .filter(|mask| mask.count_ones() == 33)
         .find(|mask| {
-            let round_id = round_id.bind_members(groups[0], *mask);
+            let round_id = round_id.bind_members(groups[0], MemberMask::from_bits(*mask));
             (groups[1..].iter()).any(|other| round_id.get_bound_mask(other).is_some())
         })
         .expect("two groups have a common round id");

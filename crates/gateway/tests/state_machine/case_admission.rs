@@ -94,7 +94,7 @@ fn list_omitted_masks(harness: &mut Harness, label: &str) -> Vec<u64> {
     assert!(harness.dispatches.pop_back().is_some());
     let masks = harness.outputs.iter().filter_map(|output| match output {
         Output::SendToCoordinator(_, GatewayToCoordinator::OmitMembers { member_mask, .. }) => {
-            Some(*member_mask)
+            Some(member_mask.to_bits())
         }
         _ => None,
     });

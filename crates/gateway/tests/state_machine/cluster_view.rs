@@ -16,7 +16,7 @@ fn find_obstacle(harness: &mut Harness) -> Option<&'static str> {
     let view = harness.gateway.create_cluster_view(harness.get_now());
     let group = harness.manifest.get_group("group-1").unwrap();
     Some(
-        view.get_availability(group, &harness.reader, 0)
+        view.get_availability(group, &harness.reader, Default::default())
             .find_obstacle()?
             .0,
     )

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use frostproof_evidence::fixture::derive_member_key;
-use frostproof_protocol::{wire::*, *};
+use frostproof_protocol::{MemberMask, wire::*, *};
 
 use crate::harness::Harness;
 
@@ -75,7 +75,8 @@ impl CoordinatorModel {
                     );
                     continue;
                 }
-                let get_mask = |expected| if reply == expected { 0b11_1111 } else { 0 };
+                let get_mask =
+                    |expected| MemberMask::from_bits(if reply == expected { 0b11_1111 } else { 0 });
                 let message = CoordinatorToGateway::Blocked {
                     request_id: dispatch.1.request_id,
                     offline_mask: get_mask(Reply::SixMembersAreOffline),

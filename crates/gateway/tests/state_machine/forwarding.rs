@@ -6,7 +6,7 @@ use frostproof_gateway::{
     Document, FollowerReport, FollowerToLeader, LeaderToFollower, Output, REACHABILITY_INTERVAL,
     Reachability,
 };
-use frostproof_protocol::{wire::*, *};
+use frostproof_protocol::{MemberMask, wire::*, *};
 
 use crate::{
     blame::{create_round, send_accusations, submit_transcript},
@@ -419,9 +419,9 @@ fn stalled_group_moves_the_leadership_only_while_a_member_answers_a_follower() {
             while let Some((coordinator, dispatch)) = leader.dispatches.pop_front() {
                 let message = CoordinatorToGateway::Blocked {
                     request_id: dispatch.request_id,
-                    offline_mask: 0b11_1111,
-                    declined_mask: 0,
-                    silent_mask: 0,
+                    offline_mask: MemberMask::from_bits(0b11_1111),
+                    declined_mask: MemberMask::EMPTY,
+                    silent_mask: MemberMask::EMPTY,
                     declines: Vec::new(),
                     decline_reasons: Vec::new(),
                 };

@@ -241,7 +241,7 @@ impl BlameCheck<'_> {
                 report.add_violation(
                     Promise::P4Selection,
                     format!(
-                        "{coordinator} selected the proven cheater {member} for the {kind} attempt {round_id} in {group_id}, with the usable members {usable_mask:#b}"
+                        "{coordinator} selected the proven cheater {member} for the {kind} attempt {round_id} in {group_id}, with the usable members {usable_mask:?}"
                     ),
                 );
             } else {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use frostproof_protocol::{Group, Manifest, Name};
+use frostproof_protocol::{Group, Manifest, MemberMask, Name};
 
 use super::{
     CheckReport, NodeRecords, Promise,
@@ -46,7 +46,7 @@ struct Dispatch {
     group: Name,
     first_round_id: String,
     /// The round and the usable members of each attempt.
-    attempts: Vec<(RoundFingerprint, u64)>,
+    attempts: Vec<(RoundFingerprint, MemberMask)>,
 }
 
 impl CheaterAttempts {
@@ -189,12 +189,12 @@ impl CheaterAttempts {
 
 pub(super) fn has_honest_set(
     group: &Group,
-    usable_mask: u64,
+    usable_mask: MemberMask,
     is_cheater: impl Fn(&Name) -> bool,
 ) -> bool {
     let members = group.member_names.iter().enumerate();
     members
-        .filter(|(index, name)| usable_mask >> index & 1 == 1 && !is_cheater(name))
+        .filter(|(index, name)| usable_mask.contains(*index) && !is_cheater(name))
         .count()
         >= group.descriptor.threshold.into()
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use frostproof_protocol::{Hash, Manifest, Name};
+use frostproof_protocol::{Hash, Manifest, MemberMask, Name};
 
 use super::{CheckReport, Conditions, Promise, blame, cheater_attempts::CheaterAttempts};
 
@@ -86,7 +86,7 @@ pub(super) struct CheaterSelection {
     pub coordinator: String,
     pub round_id: String,
     pub kind: String,
-    pub usable_mask: u64,
+    pub usable_mask: MemberMask,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -9,8 +9,8 @@ use frostproof_evidence::{
     fixture::{Fixture, FixtureRound, derive_node_key},
 };
 use frostproof_protocol::{
-    EquivocationProof, Evidence, ExclusionBundle, Hash, Manifest, Name, Point, RequestId, RoundId,
-    Signed, get_public_key,
+    EquivocationProof, Evidence, ExclusionBundle, Hash, Manifest, MemberMask, Name, Point,
+    RequestId, RoundId, Signed, get_public_key,
 };
 
 use super::{Promise::*, *};
@@ -185,7 +185,7 @@ impl TestHistory {
             request_id: REQUEST_ID,
             round_id: format_round_id(&round_id),
             members: self.round.group.member_names[first_index..][..10].to_vec(),
-            usable_mask: 0x7fff,
+            usable_mask: MemberMask::from_bits(0x7fff),
             kind: "retry".to_owned(),
         };
         self.get_records(node).attempts.push_mut(attempt)
@@ -369,7 +369,8 @@ fn exclusion_on_five_accusations_breaks_p4() {
 fn selection_of_a_seen_cheater_breaks_p4_unless_no_other_set_exists() {
     for (usable_mask, expected) in [(0x7ff, &[P4Selection][..]), (0x3ff, &[])] {
         assert_broken(expected, |test| {
-            test.add_attempt("coordinator-0", 5000, 0).usable_mask = usable_mask;
+            test.add_attempt("coordinator-0", 5000, 0).usable_mask =
+                MemberMask::from_bits(usable_mask);
         });
     }
 }
@@ -384,7 +385,7 @@ fn fourth_attempt_with_an_unseen_cheater_breaks_p4_unless_no_other_set_exists() 
         assert_broken(expected, |test| {
             for counter in 10..10 + count {
                 test.add_attempt("coordinator-0", counter.into(), 0)
-                    .usable_mask = usable_mask;
+                    .usable_mask = MemberMask::from_bits(usable_mask);
                 test.add_envelope("signer-0", counter).injected_invalid = true;
             }
         });
@@ -410,7 +411,7 @@ fn fourth_spoiled_attempt_after_the_accusations_breaks_p4_at_any_coordinators() 
             for index in 0..count {
                 let node = format!("coordinator-{}", index + 1);
                 let attempt = test.add_attempt(&node, first_ms + u64::from(index), 0);
-                attempt.usable_mask = 0x3ff;
+                attempt.usable_mask = MemberMask::from_bits(0x3ff);
                 let round_id = attempt.round_id.clone();
                 let envelope = test.add_envelope("signer-0", 10 + index);
                 (envelope.round_id, envelope.injected_invalid) = (round_id, true);

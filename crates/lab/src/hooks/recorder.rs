@@ -79,7 +79,7 @@ pub(super) fn record_event(context: &HookContext, manifest: &Manifest, now: Time
                 request_id,
                 round_id: format_round_id(&round_id),
                 members: (group.member_names.iter().enumerate())
-                    .filter(|(index, _)| selected_mask >> index & 1 == 1)
+                    .filter(|(index, _)| selected_mask.contains(*index))
                     .map(|(_, name)| name.clone())
                     .collect(),
                 usable_mask,

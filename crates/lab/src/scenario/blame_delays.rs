@@ -110,7 +110,7 @@ fn has_silent_member(
     let member_mask = parse_round_id(&share.round_id).and_then(|id| id.get_bound_mask(group));
     let is_selected = |node: &str| {
         let index = group.member_names.iter().position(|name| **name == *node);
-        (index.zip(member_mask)).is_some_and(|(index, mask)| mask >> index & 1 == 1)
+        (index.zip(member_mask)).is_some_and(|(index, mask)| mask.contains(index))
     };
     faults.iter().any(|FaultRecord { fault, unix_ms, .. }| {
         let is_silencing = match fault.action {
@@ -198,7 +198,7 @@ mod tests {
             unix_ms: 10_000,
             group: group.get_id().clone(),
             request_id: round.package.request_id,
-            round_id: format_round_id(&round_id.bind_members(group, (1 << 10) - 1)),
+            round_id: format_round_id(&round_id.bind_members(group, (0..10_u8).collect())),
             behavior: "invalid_share".to_owned(),
         };
         for (member, action, unix_ms, duration_s, expected) in [

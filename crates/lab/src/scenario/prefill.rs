@@ -9,8 +9,8 @@ use frostproof::cluster::{Cluster, NodeRole};
 use frostproof_client::{Client, ClientOptions, RequestFilter, RequestState};
 use frostproof_formats::get_subjects;
 use frostproof_protocol::{
-    Canonical, Hash, Name, Priority, PublicKey, RequesterSignature, Signature, Statement,
-    wire::AttemptSummary,
+    Canonical, Hash, MemberMask, Name, Priority, PublicKey, RequesterSignature, Signature,
+    Statement, wire::AttemptSummary,
 };
 use frostproof_store::{
     CallerIdentity, Command, Outcome, Request, RequestHeader, RequestOrigin, RequestResult,
@@ -250,10 +250,10 @@ impl<'a> History<'a> {
                 attempt_count: 1,
                 attempts: vec![AttemptSummary {
                     start_offset_ms: 0,
-                    selected_mask: rng.random_range(0..1 << 15),
-                    silent_mask: 0,
-                    declined_mask: 0,
-                    invalid_mask: 0,
+                    selected_mask: MemberMask::from_bits(rng.random_range(0..1 << 15)),
+                    silent_mask: MemberMask::EMPTY,
+                    declined_mask: MemberMask::EMPTY,
+                    invalid_mask: MemberMask::EMPTY,
                 }],
             },
         };

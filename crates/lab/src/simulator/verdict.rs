@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use frostproof_evidence::encode_bundle_json;
-use frostproof_protocol::Hash;
+use frostproof_protocol::{Hash, MemberMask};
 use frostproof_store::Command;
 
 use super::{
@@ -97,10 +97,10 @@ impl Simulation {
             let answers = reader.get_case_answers(&record.key);
             let settled_mask = answers.answered_mask
                 | reader.get_excluded_mask(&accused.descriptor_hash)
-                | 1 << accused.member;
+                | MemberMask::from_member(accused.member);
             let missing_names = Vec::from_iter(
                 (group.member_names.iter().enumerate())
-                    .filter_map(|(index, name)| (settled_mask >> index & 1 == 0).then_some(name)),
+                    .filter_map(|(index, name)| (!settled_mask.contains(index)).then_some(name)),
             );
             !is_banned(record.case.header.body.round_id.coordinator_key)
                 || missing_names.is_empty()

@@ -6,8 +6,8 @@ use foldhash::{HashMap, HashMapExt};
 
 use super::{GroupEntry, ManifestDocument, Record};
 use crate::{
-    Canonical, Format, GroupDescriptor, Hash, MAX_MEMBER_COUNT, MAX_PAYLOAD_BYTES, Member, Name,
-    OpenpgpStatement, PayloadLimit, PublicKey, Statement,
+    Canonical, Format, GroupDescriptor, Hash, MAX_MEMBER_COUNT, MAX_PAYLOAD_BYTES, Member,
+    MemberMask, Name, OpenpgpStatement, PayloadLimit, PublicKey, Statement,
 };
 
 #[derive(Debug)]
@@ -19,7 +19,7 @@ pub struct Group {
     /// The signer name of each member, by member index.
     pub member_names: Vec<Name>,
     /// Bit i is set if the signer of member index i is retired.
-    pub retired_member_mask: u64,
+    pub retired_member_mask: MemberMask,
     pub formats: Vec<Format>,
     pub max_payload_bytes: PayloadLimit,
     /// The keys of the group's requesters that are not retired.
@@ -158,9 +158,9 @@ impl Group {
         }
 
         let (descriptor, member_names, signer_indexes) = names.signers.build_descriptor(entry)?;
-        let retired_member_mask = signer_indexes.iter().rev().fold(0, |mask, index| {
-            mask << 1 | u64::from(names.document.signers[*index as usize].retired)
-        });
+        let retired_member_mask = (0..signer_indexes.len())
+            .filter(|member| names.document.signers[signer_indexes[*member] as usize].retired)
+            .collect();
 
         let mut requester_keys = Vec::with_capacity(entry.requesters.len());
         let mut requester_indexes = Vec::with_capacity(entry.requesters.len());

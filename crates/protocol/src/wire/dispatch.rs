@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{DeclineQuery, DeclineReason, DeclineStatus, TrafficClass};
 use crate::{
-    Hash, Identifier, MemberIndex, PolicyDecline, Priority, PublicKey, RequestId,
+    Hash, Identifier, MemberIndex, MemberMask, PolicyDecline, Priority, PublicKey, RequestId,
     RequesterSignature, Signature, Signed, Statement, Transcript,
 };
 
@@ -64,7 +64,7 @@ pub enum GatewayToCoordinator {
     /// their exclusion. A dispatch that none has preceded since `Leader` has no such members.
     OmitMembers {
         descriptor_hash: Hash,
-        member_mask: u64,
+        member_mask: MemberMask,
     },
     /// Equivalent to one `Dispatch` for each request.
     DispatchBatch(DispatchBatch),
@@ -172,10 +172,10 @@ pub enum CoordinatorToGateway {
     /// The coordinator keeps the request, and retries it with backoff.
     Blocked {
         request_id: RequestId,
-        offline_mask: u64,
-        declined_mask: u64,
+        offline_mask: MemberMask,
+        declined_mask: MemberMask,
         /// The members that are overdue, or whose replies were unusable.
-        silent_mask: u64,
+        silent_mask: MemberMask,
         declines: Vec<(MemberIndex, Signed<PolicyDecline>)>,
         /// The transient declines, for display only.
         decline_reasons: Vec<(MemberIndex, DeclineReason)>,
@@ -242,11 +242,11 @@ impl Credit {
 pub struct AttemptSummary {
     /// Milliseconds from the coordinator's receipt of the dispatch.
     pub start_offset_ms: u32,
-    pub selected_mask: u64,
+    pub selected_mask: MemberMask,
     /// Members that had not answered when the request finished.
-    pub silent_mask: u64,
-    pub declined_mask: u64,
-    pub invalid_mask: u64,
+    pub silent_mask: MemberMask,
+    pub declined_mask: MemberMask,
+    pub invalid_mask: MemberMask,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -40,8 +40,8 @@ pub fn report_providers<'a>(plan: &'a Plan, manifest: &'a Manifest) -> Result<Pr
         providers.push(provider.filter(|_| !signer.retired));
     }
     for (id, group) in manifest.get_groups() {
-        let spare_count = (group.get_fault_tolerance())
-            .checked_sub(group.retired_member_mask.count_ones() as usize);
+        let spare_count =
+            (group.get_fault_tolerance()).checked_sub(group.retired_member_mask.len());
         let Some(spare_count) = spare_count.filter(|_| !group.retired) else {
             continue;
         };

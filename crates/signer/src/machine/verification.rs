@@ -304,7 +304,7 @@ fn check_package<'a>(
     let builder = PackageBuilder::new(group, statement.message.clone(), commitments)
         .ok_or(DeclineReason::MalformedPackage)?;
     // P6: the leader relies on this when it does not wait for the members outside a package.
-    let member_mask = (commitments.iter()).fold(0, |mask, (index, _)| mask | 1 << index);
+    let member_mask = commitments.iter().map(|(index, _)| *index).collect();
     if !request.round_id.allows_members(group, member_mask) {
         return Err(DeclineReason::InvalidHeader);
     }

@@ -3,8 +3,8 @@
 use frostproof_evidence::{Verdict, judge_share};
 use frostproof_formats::build_message;
 use frostproof_protocol::{
-    Format, Hash, InvalidShareProof, OpenpgpStatement, RoundId, Signature, SigningKey, Statement,
-    verify_signature,
+    Format, Hash, InvalidShareProof, MemberMask, OpenpgpStatement, RoundId, Signature, SigningKey,
+    Statement, verify_signature,
     wire::{DeclineReason::*, SignRequest},
 };
 use frostproof_signer::{Keyring, KeyringError, NoHooks, Policy, fixture::create_statement};
@@ -174,9 +174,12 @@ fn declines_round_counter_that_a_json_number_may_not_hold() {
     });
 }
 
-fn bind_round(peers: &Peers, request: &mut SignRequest, group_index: usize, member_mask: u64) {
+fn bind_round(peers: &Peers, request: &mut SignRequest, group_index: usize, member_bits: u64) {
     request.round_id.counter += RoundId::MIN_BOUND_COUNTER;
-    request.round_id = (request.round_id).bind_members(peers.get_group(group_index), member_mask);
+    request.round_id = (request.round_id).bind_members(
+        peers.get_group(group_index),
+        MemberMask::from_bits(member_bits),
+    );
     peers.complete_request(request);
 }
 
@@ -187,14 +190,14 @@ fn signs_a_bound_round_only_for_its_group_and_members() {
     bind_round(&harness.peers, &mut request, 0, 0b11_1111_1111);
     expect_share(&harness.submit_request(0, &request));
 
-    for (group_index, member_mask) in [
+    for (group_index, member_bits) in [
         (1, 0b11_1111_1111),
         (0, 0b111_1111_1110),
         (0, 0b101_1111_1111),
         (0, 0b111_1111_1111),
     ] {
         assert_change_declined(InvalidHeader, |peers, request| {
-            bind_round(peers, request, group_index, member_mask)
+            bind_round(peers, request, group_index, member_bits)
         });
     }
 }
