@@ -11,6 +11,7 @@ mod fair_queue;
 mod latency;
 mod log_window;
 mod reserve;
+mod time;
 mod timers;
 mod timing;
 
@@ -21,6 +22,7 @@ pub use fair_queue::FairQueue;
 pub use latency::{LatencyEstimator, compute_outlier_threshold};
 pub use log_window::{PAUSE_FACTOR, WINDOW_BYTES};
 pub use reserve::subtract_reserve;
+pub use time::Time;
 pub use timers::Timers;
 pub use timing::{
     COORDINATOR_HEARTBEAT_INTERVAL, COORDINATOR_PING_INTERVAL, MAX_ELECTION_TIME, MAX_FSYNC_TIME,

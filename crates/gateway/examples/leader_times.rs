@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use frostproof_evidence::fixture::{Fixture, derive_node_key};
-use frostproof_gateway::{Gateway, Metrics, Now, Output, Verification};
+use frostproof_gateway::{Gateway, Metrics, Output, Time, Verification};
 use frostproof_protocol::{wire::*, *};
 use frostproof_store::{Request, RequestHeader, Store, StoreEvent};
 
@@ -45,9 +45,9 @@ impl Times {
     }
 }
 
-fn get_now(unix_ms: u64) -> Now {
+fn get_now(unix_ms: u64) -> Time {
     let monotonic = Duration::from_millis(unix_ms);
-    Now { monotonic, unix_ms }
+    Time { monotonic, unix_ms }
 }
 
 /// Spreads consecutive numbers over `0..count`.

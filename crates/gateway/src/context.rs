@@ -7,6 +7,7 @@ use std::{
 };
 
 use frostproof_flow::PING_TIMEOUT;
+pub use frostproof_flow::Time;
 use frostproof_protocol::{
     Group, Hash, Manifest, MemberMask, PublicKey, RequestId, SigningKey,
     wire::{GatewayToCoordinator, GatewayToSigner, TrafficClass, encode_message},
@@ -17,13 +18,6 @@ use crate::{
     Document, FollowerToLeader, LeaderToFollower, Metrics, job_tokens::JobTokens,
     omissions::Omissions,
 };
-
-/// Timers use `monotonic`. Only stored timestamps and reports use `unix_ms`.
-#[derive(Clone, Copy, Debug)]
-pub struct Now {
-    pub monotonic: Duration,
-    pub unix_ms: u64,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
@@ -51,7 +45,7 @@ pub(crate) struct Context {
     pub(crate) metrics: Metrics,
     /// Only for what the store keeps in memory, or caches.
     pub(crate) reader: StoreReader,
-    pub(crate) now: Now,
+    pub(crate) now: Time,
     pub(crate) outputs: VecDeque<Output>,
     pub(crate) connected_coordinators: BTreeSet<PublicKey>,
     pub(crate) connected_signers: BTreeSet<PublicKey>,

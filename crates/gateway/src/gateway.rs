@@ -17,7 +17,7 @@ use frostproof_transport::LinkVersion;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::{
-    FollowerReport, FollowerToLeader, Metrics, Now, Output, Reachability, StalledGroup, Verdict,
+    FollowerReport, FollowerToLeader, Metrics, Output, Reachability, StalledGroup, Time, Verdict,
     Verification,
     announcements::Announcements,
     blame::Blame,
@@ -68,7 +68,7 @@ impl Gateway {
         node_key: &SigningKey,
         reader: StoreReader,
         metrics: Metrics,
-        now: Now,
+        now: Time,
         peers: impl Iterator<Item = PublicKey>,
     ) -> (Self, UnboundedReceiver<StoreEvent>) {
         let subscription = reader.subscribe();
@@ -114,7 +114,7 @@ impl Gateway {
         self.timekeeper.set_local_running_time(local);
     }
 
-    pub fn start_term(&mut self, now: Now, term: u64) {
+    pub fn start_term(&mut self, now: Time, term: u64) {
         assert!(
             self.term.replace(term).is_none(),
             "a gateway state machine leads once"
@@ -137,7 +137,7 @@ impl Gateway {
         self.dispatcher.handle_manifest(&mut self.context);
     }
 
-    pub fn handle_store_event(&mut self, now: Now, event: StoreEvent) {
+    pub fn handle_store_event(&mut self, now: Time, event: StoreEvent) {
         let context = &mut self.context;
         context.now = now;
         match event {
@@ -205,7 +205,7 @@ impl Gateway {
     }
 
     /// Precedes the link's `handle_connect`, and follows `new` for each of its `peers`.
-    pub fn record_link_version(&mut self, now: Now, peer: PublicKey, version: LinkVersion) {
+    pub fn record_link_version(&mut self, now: Time, peer: PublicKey, version: LinkVersion) {
         self.blame
             .bystanders
             .record_link(now.monotonic, peer, version);
@@ -258,7 +258,7 @@ impl Gateway {
 
     pub fn handle_coordinator_message(
         &mut self,
-        now: Now,
+        now: Time,
         sender: PublicKey,
         message: CoordinatorToGateway,
     ) {
@@ -272,7 +272,7 @@ impl Gateway {
 
     pub(crate) fn process_coordinator_message(
         &mut self,
-        now: Now,
+        now: Time,
         sender: PublicKey,
         message: CoordinatorToGateway,
     ) {
@@ -369,7 +369,12 @@ impl Gateway {
         }
     }
 
-    pub fn handle_signer_message(&mut self, now: Now, sender: PublicKey, message: SignerToGateway) {
+    pub fn handle_signer_message(
+        &mut self,
+        now: Time,
+        sender: PublicKey,
+        message: SignerToGateway,
+    ) {
         (self.relay).forward_message(&sender, |id| {
             FollowerToLeader::FromSigner(id, message.clone())
         });
@@ -380,7 +385,7 @@ impl Gateway {
 
     pub(crate) fn process_signer_message(
         &mut self,
-        now: Now,
+        now: Time,
         sender: PublicKey,
         message: SignerToGateway,
     ) {
@@ -439,7 +444,7 @@ impl Gateway {
         });
     }
 
-    pub fn handle_timeout(&mut self, now: Now) {
+    pub fn handle_timeout(&mut self, now: Time) {
         let Some(term) = self.term else { return };
         self.context.now = now;
         self.dispatcher.handle_timeout(&mut self.context);
@@ -492,7 +497,7 @@ impl Gateway {
     }
 
     /// `verdict` must come from a verification of this instance, and not of an earlier term's.
-    pub fn handle_verdict(&mut self, now: Now, verdict: Verdict) {
+    pub fn handle_verdict(&mut self, now: Time, verdict: Verdict) {
         self.context.now = now;
         match verdict.0 {
             CheckResult::Signature(verdict) => {
@@ -516,7 +521,7 @@ impl Gateway {
 
     /// Sends the pings that measure the distance to each coordinator. The driver of every gateway calls
     /// this each [`REACHABILITY_INTERVAL`](crate::REACHABILITY_INTERVAL).
-    pub fn ping_coordinators(&mut self, now: Now) {
+    pub fn ping_coordinators(&mut self, now: Time) {
         let sent_at_us = now.monotonic.as_micros() as u64;
         for key in self.dispatcher.take_pings(now.monotonic) {
             let ping = Output::SendToCoordinator(key, GatewayToCoordinator::Ping { sent_at_us });
@@ -535,7 +540,7 @@ impl Gateway {
     /// [`REACHABILITY_INTERVAL`](crate::REACHABILITY_INTERVAL).
     pub fn select_ping_targets(
         &mut self,
-        now: Now,
+        now: Time,
         is_offline_at_leader: impl Fn(&SignerEntry) -> bool,
     ) -> Vec<PublicKey> {
         self.context.now = now;
@@ -544,7 +549,7 @@ impl Gateway {
     }
 
     /// A follower's driver reports this to the leader.
-    pub fn update_reachability(&mut self, now: Now) -> &Reachability {
+    pub fn update_reachability(&mut self, now: Time) -> &Reachability {
         self.context.now = now;
         let coordinators =
             (self.dispatcher).list_reachable_coordinators(now.monotonic, Duration::ZERO);
@@ -586,7 +591,7 @@ impl Gateway {
         self.context.connected_signers.len() + self.context.connected_coordinators.len()
     }
 
-    pub fn create_cluster_view(&mut self, now: Now) -> ClusterView {
+    pub fn create_cluster_view(&mut self, now: Time) -> ClusterView {
         self.context.now = now;
         self.reports.create_view(&self.context, &self.dispatcher)
     }

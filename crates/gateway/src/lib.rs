@@ -42,7 +42,7 @@ mod witnesses;
 
 pub use archive_config::ArchiveConfig;
 pub use config::Config;
-pub use context::{Now, Output};
+pub use context::{Output, Time};
 pub use dispatch::StalledGroup;
 pub use document::Document;
 #[cfg(feature = "bulk-load")]

@@ -20,7 +20,7 @@ use super::{
     request::{PendingRequest, RequestKey},
     terms::{Terms, TriedTerms, get_terms},
 };
-use crate::Now;
+use crate::Time;
 
 /// Assumed until a request has been signed: a round trip between continents.
 const INITIAL_LATENCY: Duration = WIDE_AREA_ROUND_TRIP.checked_div(2).unwrap();
@@ -271,7 +271,7 @@ impl GroupState {
 
     pub(super) fn record_failure(
         &mut self,
-        now: Now,
+        now: Time,
         coordinators: &Coordinators,
         index: CoordinatorIndex,
         is_first_of_request: bool,

@@ -32,8 +32,8 @@ use super::{
     witness_links::WitnessLinks,
 };
 use crate::{
-    FollowerReport, Gateway, Hooks, LeaderToFollower, Metrics, Now, Output, REACHABILITY_INTERVAL,
-    Reachability,
+    FollowerReport, Gateway, Hooks, LeaderToFollower, Metrics, Output, REACHABILITY_INTERVAL,
+    Reachability, Time,
 };
 
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -71,8 +71,8 @@ pub(super) struct LeaderDriver<H> {
 }
 
 impl<H> DriverInputs<H> {
-    fn get_now(&self) -> Now {
-        Now {
+    fn get_now(&self) -> Time {
+        Time {
             monotonic: self.started_at.elapsed(),
             unix_ms: get_unix_ms(),
         }
@@ -428,7 +428,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
         }
     }
 
-    fn handle_frame(&mut self, now: Now, peer: PublicKey, frame: &[u8]) {
+    fn handle_frame(&mut self, now: Time, peer: PublicKey, frame: &[u8]) {
         self.announced_term.record_node_message(now.monotonic);
         let is_coordinator = self
             .inputs

@@ -9,7 +9,7 @@ use frostproof_replication::{LARGE_COMMAND_BYTES, MAX_COMMAND_BYTES, ProposalCla
 use frostproof_store::{Command, pack_commands};
 use tokio::task::JoinSet;
 
-use crate::{Gateway, Now, Verdict, Verification};
+use crate::{Gateway, Time, Verdict, Verification};
 
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Checks of up to this cost in all run on the driver's own thread, which saves two wake-ups.
@@ -41,7 +41,7 @@ impl Term {
         }
     }
 
-    pub(super) fn run_verifications(&mut self, gateway: &mut Gateway, now: Now) {
+    pub(super) fn run_verifications(&mut self, gateway: &mut Gateway, now: Time) {
         let (mut inline_jobs, mut free_cost) = (Vec::new(), MAX_INLINE_COST);
         while let Some(verification) = gateway.poll_verification() {
             match free_cost.checked_sub(verification.get_cost()) {

@@ -12,7 +12,7 @@ use frostproof_store::{ClusterView, Outage};
 use tokio::sync::watch;
 
 use crate::{
-    Gateway, Now,
+    Gateway, Time,
     reports::{RECONNECT_PERIOD, create_offline_outage},
 };
 
@@ -28,7 +28,7 @@ pub(super) struct ViewPublisher {
     updated_at: Duration,
     link_count: usize,
     /// By node id, since when a voter has not been heard.
-    missing_voters: BTreeMap<usize, Now>,
+    missing_voters: BTreeMap<usize, Time>,
 }
 
 impl ViewPublisher {
@@ -49,7 +49,7 @@ impl ViewPublisher {
     }
 
     /// For a follower.
-    pub(super) fn receive_view(&mut self, now: Now) {
+    pub(super) fn receive_view(&mut self, now: Time) {
         self.missing_voters.clear();
         let Some(report) = self.replica.get_leader_report() else {
             if now.monotonic >= self.updated_at + PUBLICATION_INTERVAL {
@@ -67,7 +67,7 @@ impl ViewPublisher {
     }
 
     /// For the leader. Does nothing unless the interval has passed or the links have changed.
-    pub(super) fn publish_view(&mut self, now: Now, gateway: &mut Gateway) {
+    pub(super) fn publish_view(&mut self, now: Time, gateway: &mut Gateway) {
         self.update_missing_voters(now);
         if gateway.get_link_count() == self.link_count
             && now.monotonic < self.updated_at + PUBLICATION_INTERVAL
@@ -95,7 +95,7 @@ impl ViewPublisher {
         self.sender.send_replace(self.last_view.clone());
     }
 
-    fn update_missing_voters(&mut self, now: Now) {
+    fn update_missing_voters(&mut self, now: Time) {
         // The monitor updates the status under its own lock, so no borrow may span this call.
         let reports = self.replica.get_follower_reports();
         let status = self.replica.watch_status().borrow().clone();
@@ -104,7 +104,7 @@ impl ViewPublisher {
             .collect();
     }
 
-    fn list_offline_gateways(&self, now: Now) -> BTreeMap<Name, Outage> {
+    fn list_offline_gateways(&self, now: Time) -> BTreeMap<Name, Outage> {
         let voter_names = self.replica.watch_status().borrow().voter_names.clone();
         let outages = self.missing_voters.iter().filter_map(|(id, since)| {
             let name: Name = voter_names.get(id)?.parse().ok()?;

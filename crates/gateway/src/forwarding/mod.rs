@@ -14,7 +14,7 @@ use frostproof_transport::LinkVersion;
 
 pub use self::messages::{FollowerToLeader, LeaderToFollower, RouteId};
 pub(crate) use self::{relay::Relay, routes::Routes};
-use crate::{Gateway, Now, Output, REACHABILITY_INTERVAL, Reachability};
+use crate::{Gateway, Output, REACHABILITY_INTERVAL, Reachability, Time};
 
 /// Exceeds the age of a follower's report, which may still list a coordinator that is lost to all.
 const URGENT_CONFIRMATION_TIME: Duration = REACHABILITY_INTERVAL.saturating_mul(3);
@@ -35,7 +35,7 @@ pub struct FollowerReport {
 
 impl Gateway {
     /// A gateway counts as connected while this one has a link of version 4 to its `address`.
-    pub fn handle_connect(&mut self, now: Now, peer: PublicKey) {
+    pub fn handle_connect(&mut self, now: Time, peer: PublicKey) {
         self.context.now = now;
         self.routes.set_direct_link(&peer, true);
         match self.context.manifest.get_peer(&peer).map(|peer| peer.role) {
@@ -46,7 +46,7 @@ impl Gateway {
         }
     }
 
-    pub fn handle_disconnect(&mut self, now: Now, peer: PublicKey) {
+    pub fn handle_disconnect(&mut self, now: Time, peer: PublicKey) {
         self.context.now = now;
         if self.routes.has_follower(&peer) {
             self.close_routes(&peer);
@@ -83,7 +83,7 @@ impl Gateway {
 
     pub fn handle_follower_message(
         &mut self,
-        now: Now,
+        now: Time,
         sender: PublicKey,
         message: FollowerToLeader,
     ) {
@@ -113,7 +113,7 @@ impl Gateway {
     }
 
     /// The leader's driver calls this every [`REACHABILITY_INTERVAL`], before `select_successor`.
-    pub fn update_routes(&mut self, now: Now, reports: &[FollowerReport]) {
+    pub fn update_routes(&mut self, now: Time, reports: &[FollowerReport]) {
         let Some(term) = self.term else { return };
         self.context.now = now;
         for (key, is_silent) in self.routes.list_used_followers(now.monotonic) {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use frostproof_evidence::fixture::{Fixture, derive_node_key};
-use frostproof_gateway::{Edition, Gateway, Metrics, Now, Output, Verdict};
+use frostproof_gateway::{Edition, Gateway, Metrics, Output, Time, Verdict};
 use frostproof_protocol::{wire::*, *};
 use frostproof_replication::AppliedPosition;
 use frostproof_store::*;
@@ -74,7 +74,7 @@ impl Harness {
         }
         let manifest = Arc::new(Manifest::new(document).unwrap());
         let (reader, metrics) = (store.get_reader(), Metrics::default());
-        let now = Now {
+        let now = Time {
             monotonic: Duration::ZERO,
             unix_ms: 0,
         };
@@ -166,8 +166,8 @@ impl Harness {
         self.gateway.handle_manifest(self.manifest.clone());
     }
 
-    pub fn get_now(&self) -> Now {
-        Now {
+    pub fn get_now(&self) -> Time {
+        Time {
             monotonic: self.elapsed,
             unix_ms: self.elapsed.as_millis() as u64 + self.wall_clock_offset_ms,
         }

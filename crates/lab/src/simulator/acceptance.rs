@@ -52,7 +52,7 @@ impl Simulation {
             return;
         }
         let token_hash = self.get_token_hash(call);
-        let (time, _) = self.nodes[index].read_clocks(self.now);
+        let time = self.nodes[index].read_clock(self.now);
         let manifest = self.get_loaded_manifest(index);
         let api = self.apis.get_mut(&index).expect("the API has started");
         // The local filter.

@@ -125,7 +125,7 @@ impl Simulation {
         applied_count: usize,
     ) -> Process {
         let node = &self.nodes[index];
-        let (_, now) = node.read_clocks(self.now);
+        let now = node.read_clock(self.now);
         let (mut gateway, store_events) = Gateway::new(
             self.get_loaded_manifest(index),
             &self.deployment.gateway_keys[index],
@@ -153,7 +153,7 @@ impl Simulation {
             return;
         };
         for index in self.list_running_majority() {
-            let (_, now) = self.nodes[index].read_clocks(self.now);
+            let now = self.nodes[index].read_clock(self.now);
             (self.nodes[index].process).update_replica(|replica| {
                 replica.gateway.ping_coordinators(now);
                 replica.gateway.send_relay_heartbeats(&[]);
@@ -170,7 +170,7 @@ impl Simulation {
             .into_iter()
             .filter(|index| *index != leader)
         {
-            let (_, now) = self.nodes[index].read_clocks(self.now);
+            let now = self.nodes[index].read_clock(self.now);
             let (key, mut ping_targets) = (self.nodes[index].key, Vec::new());
             (self.nodes[index].process).update_replica(|replica| {
                 ping_targets = (replica.gateway)
@@ -185,7 +185,7 @@ impl Simulation {
                 self.send_frame(index, &key, encode_message(&GatewayToSigner::Ping));
             }
         }
-        let (_, now) = self.nodes[leader].read_clocks(self.now);
+        let now = self.nodes[leader].read_clock(self.now);
         (self.nodes[leader].process).update_replica(|replica| {
             replica.gateway.update_routes(now, &reports);
             successor = replica.gateway.select_successor(leader, &reports)
@@ -275,7 +275,7 @@ impl Simulation {
     }
 
     pub fn apply_log(&mut self, index: NodeIndex) {
-        let (_, now) = self.nodes[index].read_clocks(self.now);
+        let now = self.nodes[index].read_clock(self.now);
         let Process::Gateway(replica) = &mut self.nodes[index].process else {
             return;
         };
@@ -332,7 +332,7 @@ impl Simulation {
             self.record_occurrence("log: term started with an open case", index);
         }
         self.apply_log(index);
-        let (term, (_, now)) = (self.log.term, self.nodes[index].read_clocks(self.now));
+        let (term, now) = (self.log.term, self.nodes[index].read_clock(self.now));
         self.nodes[index].process.update_replica(|replica| {
             replica.term = Some(term);
             replica.gateway.start_term(now, term);

@@ -11,7 +11,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use frostproof_coordinator::{self as coordinator, Coordinator, HookedCoordinator, Input};
 use frostproof_dealer::Deployment;
-use frostproof_gateway::{self as gateway, Now};
+use frostproof_gateway as gateway;
 use frostproof_protocol::{
     Name, PublicKey, Role, RoundHeader, Signed, SigningKey, get_public_key,
     wire::{RoundOutcome, SignerToCoordinator, decode_message, encode_message},
@@ -146,10 +146,10 @@ impl Node {
         !matches!(self.process, Process::Stopped) && self.deferred_events.is_none()
     }
 
-    pub fn read_clocks(&self, now: Duration) -> (Time, Now) {
+    pub fn read_clock(&self, now: Duration) -> Time {
         let monotonic = now - self.boot_time;
         let unix_ms = to_unix_ms(now).saturating_add_signed(self.clock_offset_ms);
-        (Time { monotonic, unix_ms }, Now { monotonic, unix_ms })
+        Time { monotonic, unix_ms }
     }
 
     fn finish_audit_sync(&mut self, now: Time, batch_number: u64) {
@@ -254,7 +254,7 @@ impl Simulation {
         if let Some(events) = &mut node.deferred_events {
             return events.push(event);
         }
-        let (time, now) = node.read_clocks(self.now);
+        let now = node.read_clock(self.now);
         let sockets = &self.network.sockets;
         match event {
             NodeEvent::Connected(socket)
@@ -272,8 +272,8 @@ impl Simulation {
             NodeEvent::Timer(_) => {
                 node.timer_time = None;
                 match &mut node.process {
-                    Process::Signer(signer) => signer.handle_timeout(time),
-                    Process::Coordinator(machine) => machine.handle_timeout(time.monotonic),
+                    Process::Signer(signer) => signer.handle_timeout(now),
+                    Process::Coordinator(machine) => machine.handle_timeout(now.monotonic),
                     process => {
                         process.update_replica(|replica| replica.gateway.handle_timeout(now))
                     }
@@ -281,7 +281,7 @@ impl Simulation {
             }
             NodeEvent::JobsFinished(results) => {
                 if let Process::Coordinator(machine) = &mut node.process {
-                    machine.handle_job_results(time.monotonic, results);
+                    machine.handle_job_results(now.monotonic, results);
                 }
             }
             NodeEvent::SetAuditLogAvailable(is_available) => {
@@ -291,15 +291,15 @@ impl Simulation {
             }
             NodeEvent::SignerJobFinished(result) => {
                 if let Process::Signer(signer) = &mut node.process {
-                    signer.handle_job_result(time, *result);
+                    signer.handle_job_result(now, *result);
                 }
             }
             NodeEvent::IssuerAnswered(issuer, result) => {
                 if let Process::Signer(signer) = &mut node.process {
-                    signer.handle_issuer_keys(time, &issuer, result);
+                    signer.handle_issuer_keys(now, &issuer, result);
                 }
             }
-            NodeEvent::AuditLogSynced(batch_number) => node.finish_audit_sync(time, batch_number),
+            NodeEvent::AuditLogSynced(batch_number) => node.finish_audit_sync(now, batch_number),
             NodeEvent::Verified(number, verdict) => node.process.update_replica(|replica| {
                 if replica.term == Some(number) {
                     replica.gateway.handle_verdict(now, verdict);
@@ -314,15 +314,15 @@ impl Simulation {
     }
 
     pub fn report_link(&mut self, index: NodeIndex, peer: PublicKey, is_connected: bool) {
-        let (time, now) = self.nodes[index].read_clocks(self.now);
+        let now = self.nodes[index].read_clock(self.now);
         match (&mut self.nodes[index].process, is_connected) {
-            (Process::Signer(signer), true) => signer.handle_connect(time, peer),
-            (Process::Signer(signer), false) => signer.handle_disconnect(time, peer),
+            (Process::Signer(signer), true) => signer.handle_connect(now, peer),
+            (Process::Signer(signer), false) => signer.handle_disconnect(now, peer),
             (Process::Coordinator(machine), true) => {
-                machine.handle_input(time.monotonic, Input::Connected(peer));
+                machine.handle_input(now.monotonic, Input::Connected(peer));
             }
             (Process::Coordinator(machine), false) => {
-                machine.handle_input(time.monotonic, Input::Disconnected(peer));
+                machine.handle_input(now.monotonic, Input::Disconnected(peer));
             }
             (process, true) => process.update_replica(|replica| {
                 replica
@@ -385,32 +385,32 @@ impl Simulation {
     }
 
     fn receive_frame(&mut self, index: NodeIndex, sender: NodeIndex, frame: &[u8]) {
-        let (time, now) = self.nodes[index].read_clocks(self.now);
+        let now = self.nodes[index].read_clock(self.now);
         let (peer, role) = (self.nodes[sender].key, self.nodes[sender].role);
         let mut process = std::mem::replace(&mut self.nodes[index].process, Process::Stopped);
         let route = (sender, index);
         match (&mut process, role) {
             (Process::Signer(signer), Role::Gateway) => {
                 signer.handle_message(
-                    time,
+                    now,
                     peer,
                     Incoming::Gateway(self.decode_frame(route, frame)),
                 );
             }
             (Process::Signer(signer), _) => {
                 signer.handle_message(
-                    time,
+                    now,
                     peer,
                     Incoming::Coordinator(self.decode_frame(route, frame)),
                 );
             }
             (Process::Coordinator(machine), Role::Gateway) => {
                 let input = Input::Gateway(peer, self.decode_frame(route, frame));
-                machine.handle_input(time.monotonic, input);
+                machine.handle_input(now.monotonic, input);
             }
             (Process::Coordinator(machine), _) => {
                 let input = Input::Signer(peer, self.decode_frame(route, frame));
-                machine.handle_input(time.monotonic, input);
+                machine.handle_input(now.monotonic, input);
             }
             (process, Role::Coordinator) => process.update_replica(|replica| {
                 (replica.gateway).handle_coordinator_message(

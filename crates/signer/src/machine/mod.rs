@@ -39,6 +39,7 @@ use std::{
     time::Duration,
 };
 
+pub use frostproof_flow::Time;
 use frostproof_protocol::{
     Accusation, EquivocationProof, Hash, MemberIndex, PublicKey, Role, RoundHeader, Signed,
     get_public_key,
@@ -87,19 +88,6 @@ const FLUSH_SLACK: Duration = Duration::from_millis(250);
 const RECENT_STATEMENT_COUNT: usize = 4096;
 /// A larger step of the wall clock against the monotonic clock drops all nonces.
 const MAX_CLOCK_STEP_MS: u128 = 2000;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Time {
-    /// Since an arbitrary origin. It never decreases.
-    pub monotonic: Duration,
-    pub unix_ms: u64,
-}
-
-impl Time {
-    fn get_clock_offset_ms(self) -> i128 {
-        i128::from(self.unix_ms) - self.monotonic.as_millis().cast_signed()
-    }
-}
 
 #[derive(Debug)]
 #[expect(clippy::large_enum_variant, reason = "nearly every output is `Send`")]
