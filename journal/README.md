@@ -41,6 +41,7 @@ One entry for each key decision, with its options, figures and failures.
 | [design-review](decisions/design-review.md) | Design review before release 0.1 |
 | [development-clusters](decisions/development-clusters.md) | Ports and process lifetime of development clusters |
 | [dialing](decisions/dialing.md) | Dialing without name servers |
+| [each-idea-once](decisions/each-idea-once.md) | Each idea once |
 | [editions-in-the-log](decisions/editions-in-the-log.md) | Editions of the manifest are committed to the log |
 | [elections-at-saturation](decisions/elections-at-saturation.md) | Why saturated gateways hold elections |
 | [event-feed](decisions/event-feed.md) | The event feed |
