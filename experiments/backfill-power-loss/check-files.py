@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Checks what scripts/check omits after power losses. It needs the package `zstandard`.
 
-`signers` follows each audit log's hash chain with no code of the product, requires a record for
-each recorded envelope, and compares indexed searches with the records.
+`signers` follows each audit log's hash chain with no code of the product, requires an earlier
+record for each recorded envelope, and compares indexed searches with the records.
 `gateways` repeats and searches for a sample of the signed requests on every gateway.
 """
 
@@ -11,6 +11,7 @@ import collections
 import hashlib
 import http.client
 import json
+import math
 import multiprocessing
 import random
 import subprocess
@@ -55,12 +56,16 @@ def read_audit_records(directory: Path, counts: Counts) -> Iterator[Any]:
 
 def check_signer(directory: Path, node: Any) -> Counts:
     counts: Counts = collections.Counter()
-    records = read_audit_records(Path(node["data_dir"], "audit"), counts)
-    signed = {(r["group"], r["statement_hash"]) for r in records if r["event"] == "signed"}
+    signed: dict[tuple[str, str], int] = {}
+    for record in read_audit_records(Path(node["data_dir"], "audit"), counts):
+        if record["event"] == "signed":
+            signed.setdefault((record["group"], record["statement_hash"]), record["unix_ms"])
     for envelope in read_lines(directory / "records" / f"{node['name']}.jsonl"):
         counts["envelopes"] += 1
         key = (envelope["group"], envelope["statement_hash"])
-        counts["BROKEN: envelopes without a record"] += key not in signed
+        # A retry after the power loss would write a lost record again, with a later time.
+        is_missing = signed.get(key, math.inf) > envelope["unix_ms"]
+        counts["BROKEN: envelopes without an earlier record"] += is_missing
 
     def run_audit_command(*arguments: str) -> subprocess.CompletedProcess[str]:
         command = ["frostproof", "audit", *arguments, "--data-dir", node["data_dir"], "--json"]
