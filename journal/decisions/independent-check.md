@@ -730,3 +730,4 @@ These runs compare only the load generator's waits. The first is unchanged. The 
 
 In the first of those two runs, the waits rose in the last 5 s before the run was ended, 5 s after the lost gateway's return. A follower and the coordinators reported delays at the same time.
 That was not traced, and the second run, which continued for 20 s after the return, did not show it. So the time limit still needs one whole run on an idle machine.
+[power-loss-check.md](power-loss-check.md) has that run, and the cause of the changed bundle.

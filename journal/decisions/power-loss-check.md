@@ -16,7 +16,7 @@ machine of coordinators or signers, and 8 for the clients. A power loss kills th
 
 ## The unchanged schedule: no promise broken, but the time limit missed
 
-All 82 steps and the restore took effect, and no node panicked. **The check failed, since 64 requests missed the limit of 3 s.** It was not run again in the hope of a pass.
+All 82 steps and the restore succeeded, and no node panicked. **The check failed, since 64 requests missed the limit of 3 s.**
 
 | measure | `f0b2448d` |
 | --- | --- |
