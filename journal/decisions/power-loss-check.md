@@ -72,7 +72,7 @@ The check still compares ids, and so can fail when a case is open at the moment 
 
 ## Power losses under a backfill and during the upgrade
 
-[`experiments/backfill-power-loss`](../../experiments/backfill-power-loss/README.md) has the scenarios and a further checker. Each run lasted 200 s, with 15 signers in all 200 groups and `record-calls.py` beside the load. No time limit was judged.
+`experiments/backfill-power-loss` has the scenarios and a further checker. Each run lasted 200 s, with 15 signers in all 200 groups and `record-calls.py` beside the load. No time limit was judged.
 
 - **Backfill.** All gateways lost power 8 times and all signers 8 times, once together with the coordinators. One loss of each role came about 2 s after a restart.
 - **Upgrade.** 0.3.0 and its load generator ran at 1,200 requests/s. Three gateways were upgraded one at a time. Two partitions followed, the first between the releases, and then a power loss of all five.
