@@ -28,3 +28,23 @@ The two drivers' parts were checked only on a cluster behind a rate-limited prox
 
 **Open.** An independent model's check of the limit on handovers saw 2 to 6 of them in 6 of 16 runs, on a shared uplink of 1 to 4 Mbit/s. At 2 Mbit/s the exclusion took 39 to over 90 s, against 37 s without that limit.
 The likely cause is that the new leader's first piece arrives late (`known_issue_restarted_transfer_whose_first_piece_is_late_allows_another_handover`). The limit stays, since without it a leader's own slow link delays every group.
+
+## The leader's placement restarted the report
+
+**Found** while checking whether known issue K3 was still true, on real processes: three gateways, 2-of-3 groups, and a proxy that limits each coordinator's uplink to the gateways to 5 Mbit/s.
+
+**Cause.** [Forwarding](../decisions/forwarding.md) had removed the transfers above, and [placement](../decisions/leader-placement.md) brought them back. The coordinator's pongs queue behind the report for about 190 ms,
+on the leader's link or on that of its route's follower. The third gateway then seemed nearer by that much, so the leadership moved every 4 to 9 s, and each new leader got another copy. One copy takes 13 s.
+
+**Fix.** While a large message of a coordinator arrives at the leader, directly or on a route, the leader reports a signing delay of zero. A malicious coordinator gains little, since it can already claim any signing time.
+Reporting no delay at all was rejected: no follower could then lead, whatever the leader's fault.
+
+| one report of 8 MB, on a shared machine | from the first large request to the exclusion | bytes on the uplinks |
+| --- | --- | --- |
+| 0.3.0 | 31 and 35 s | 25 and 16 MB |
+| before | 87 and 107 s; two runs were stopped without one, after 64 and 106 s | 30 to 100 MB, where recorded |
+| after | 18, 22 and 27 s, of which 14 to 17 s followed the invalid share | 8.4 MB for each coordinator that reported, at most 9.9 |
+
+**What remains** is K3. A result waits for a write batch of 64 KiB and as many unsent bytes in the kernel, so another group's median rose from 0.04 to 0.24 s, and its maximum to 1 s.
+
+**Tests.** `leader_reports_no_signing_delay_while_a_large_message_arrives_directly_or_on_a_route` and `known_issue_k3_small_frame_waits_for_buffered_pieces_on_a_slow_uplink`. The driver's part was checked only by those runs.

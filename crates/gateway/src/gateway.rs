@@ -531,9 +531,17 @@ impl Gateway {
     }
 
     /// Returns the time from a dispatch to its result without queueing, if this gateway leads, or
-    /// `None` if it should not lead.
-    pub fn get_signing_delay(&self) -> Option<Duration> {
-        (self.dispatcher.get_signing_delay()).filter(|_| self.context.has_current_edition())
+    /// `None` if it should not lead. `sending_keys` are the coordinators from which it is receiving a
+    /// large message on a direct link.
+    ///
+    /// While the leader receives such a message, its delay counts as zero. The pongs queue behind that
+    /// message, and the leadership transfer that they would cause restarts it.
+    pub fn get_signing_delay(&self, sending_keys: &[PublicKey]) -> Option<Duration> {
+        let is_receiving =
+            self.term.is_some() && (!sending_keys.is_empty() || self.routes.is_any_sending());
+        (self.dispatcher.get_signing_delay())
+            .filter(|_| self.context.has_current_edition())
+            .map(|delay| if is_receiving { Duration::ZERO } else { delay })
     }
 
     /// Returns the signers to which a follower's driver must send a `Ping`. It calls this every

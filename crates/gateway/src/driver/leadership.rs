@@ -250,7 +250,15 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
     fn compare_reachability(&mut self) {
         let (now, replica) = (self.inputs.get_now(), &self.inputs.replica);
         let manifest = self.inputs.manifest.borrow().clone();
-        replica.set_signing_delay(self.gateway.get_signing_delay());
+        let keys = manifest
+            .get_document()
+            .coordinators
+            .iter()
+            .map(|entry| entry.key);
+        let sending_keys = Vec::from_iter(keys.filter(|key| {
+            (self.links.get_link(key)).is_some_and(|link| link.has_recent_piece(PIECE_TIMEOUT))
+        }));
+        replica.set_signing_delay(self.gateway.get_signing_delay(&sending_keys));
         self.gateway.ping_coordinators(now);
         if self.term.is_none() {
             self.view_publisher.receive_view(now);
@@ -260,14 +268,6 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                 self.links
                     .send_message(&key, &EncodedMessage::new(GatewayToSigner::Ping));
             }
-            let keys = manifest
-                .get_document()
-                .coordinators
-                .iter()
-                .map(|entry| entry.key);
-            let sending_keys = Vec::from_iter(keys.filter(|key| {
-                (self.links.get_link(key)).is_some_and(|link| link.has_recent_piece(PIECE_TIMEOUT))
-            }));
             self.gateway.send_relay_heartbeats(&sending_keys);
             let report = self.gateway.update_reachability(now);
             return replica.publish_follower_report(encode_message(report));

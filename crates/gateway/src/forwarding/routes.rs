@@ -116,6 +116,10 @@ impl Routes {
             .contains(&route.id.peer)
     }
 
+    pub(crate) fn is_any_sending(&self) -> bool {
+        self.routes.values().any(|route| self.is_sending(route))
+    }
+
     /// Returns each follower that has routes, and whether its heartbeats have ended.
     pub(super) fn list_used_followers(&self, now: Duration) -> Vec<(PublicKey, bool)> {
         (self

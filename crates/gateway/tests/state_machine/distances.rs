@@ -70,7 +70,7 @@ fn every_request_of_a_new_leader_goes_to_the_coordinator_with_the_shortest_path_
         assert!(harness.dispatches.iter().all(|(key, _)| *key == expected));
         let delay_ms = [80, 81][expected_index];
         assert_eq!(
-            harness.gateway.get_signing_delay(),
+            harness.gateway.get_signing_delay(&[]),
             Some(Duration::from_millis(delay_ms))
         );
     }

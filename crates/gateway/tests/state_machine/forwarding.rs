@@ -303,6 +303,47 @@ fn new_direct_link_replaces_a_route_after_the_transfer_that_it_would_restart() {
 }
 
 #[test]
+fn leader_reports_no_signing_delay_while_a_large_message_arrives_directly_or_on_a_route() {
+    /// Returns the answer, with a round trip of zero.
+    fn send_ping(harness: &mut Harness) -> CoordinatorToGateway {
+        let now = harness.get_now();
+        harness.gateway.ping_coordinators(now);
+        CoordinatorToGateway::Pong {
+            sent_at_us: now.monotonic.as_micros() as u64,
+            signing_time_us: 200_000,
+        }
+    }
+    const DELAY: Option<Duration> = Some(Duration::from_millis(200));
+
+    let mut cluster = Cluster::new();
+    cluster.run(100);
+    let key = cluster.gateways[0].coordinators[0];
+    for (harness, expected) in cluster
+        .gateways
+        .iter_mut()
+        .zip([Some(Duration::ZERO), DELAY])
+    {
+        let pong = send_ping(harness);
+        harness.send_as_coordinator(key, pong);
+        assert_eq!(harness.gateway.get_signing_delay(&[]), DELAY);
+        assert_eq!(harness.gateway.get_signing_delay(&[key]), expected);
+    }
+
+    let mut cluster = Cluster::with_isolated_leader();
+    cluster.run(500);
+    let pong = send_ping(&mut cluster.gateways[0]);
+    cluster.exchange_messages();
+    let index = cluster.find_follower_index(key);
+    cluster.gateways[index].send_as_coordinator(key, pong);
+    cluster.exchange_messages();
+    for (sending_keys, expected) in [(vec![key], Some(Duration::ZERO)), (vec![], DELAY)] {
+        cluster.sending_keys = sending_keys;
+        cluster.run(INTERVAL_MS);
+        assert_eq!(cluster.gateways[0].gateway.get_signing_delay(&[]), expected);
+    }
+}
+
+#[test]
 fn only_signers_that_answer_a_follower_get_a_route() {
     let mut cluster = Cluster::new();
     let [reachable, dead] = [0, 1].map(|index| cluster.get_member_key(index));
