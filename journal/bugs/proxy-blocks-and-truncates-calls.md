@@ -44,8 +44,8 @@ Tests: `stock_tool_haproxy_completes_a_download_for_a_very_slow_reader` and `sta
 ## What remains
 
 - A gateway that is short of memory cannot tell a very slow reader behind the proxy from a stopped one, and cuts both
-  (`known_issue_k24_slow_reader_behind_a_proxy_loses_its_response_while_memory_is_short`).
+  (`known_issue_k29_slow_reader_behind_a_proxy_loses_its_response_while_memory_is_short`).
 - If a gateway hangs in the middle of a large response, the caller waits 5 s for the truncation. A response that has begun cannot be repeated, and a hang begins like a pause, which must not end it
   (`known_issue_k24_stock_tool_haproxy_truncates_a_download_whose_gateway_hangs`).
 - While no gateway passes the fast checks, as in an election, a call that goes to the hung one is repeated after about 4 s. The earlier file did the same
-  (`known_issue_k24_stock_tool_haproxy_waits_for_a_gateway_that_hangs_during_an_election`).
+  (`known_issue_k30_stock_tool_haproxy_waits_for_a_gateway_that_hangs_during_an_election`).

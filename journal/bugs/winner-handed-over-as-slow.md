@@ -12,4 +12,4 @@
 In 18 failovers after the fix no winner handed over. In two of those runs the earlier leader did, when all disks turned slow at once, which stopped signing for about 2 s. That is not fixed.
 
 **Test.** `winner_of_an_election_hands_over_only_if_the_followers_write_faster`.
-`known_issue_k14_leader_hands_over_when_all_disks_turn_slow` shows the open handover. It assumes that the followers' first slow write starts after the leader's.
+`known_issue_k14_leadership_is_transferred_when_all_disks_turn_slow` shows the open handover. It assumes that the followers' first slow write starts after the leader's.

@@ -66,8 +66,8 @@ class ScriptedHandler(BaseHTTPRequestHandler):
             self.rfile.read(int(self.headers.get("Content-Length", 0))) or "null"
         )
         self.server.calls.append((time.monotonic(), request_body))
-        response = self.server.responses_by_path.get(self.path)
-        status, headers, body = response or self.server.responses.pop(0)
+        response = self.server.responses_by_path.get(self.path) or self.server.responses.pop(0)
+        status, headers, body = response(request_body) if callable(response) else response
         self.send_response(status)
         for name, value in headers.items():
             self.send_header(name, value)
@@ -527,3 +527,40 @@ def test_iterator_passes_a_group_that_cannot_sign_only_if_later_requests_wait(
         [(_, first), (_, last)] = client.sign_in_order([REQUEST] * 2, timeout_seconds=3)
     assert "cannot sign" in str(first)
     assert "status 429" in str(last)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue K21")
+def test_known_issue_k21_group_that_is_known_to_be_stalled_shares_calls_with_others(
+    start_server, monkeypatch
+):
+    """A call returns its other results only at the end of a pending request's long poll."""
+    monkeypatch.setattr("frostproof._pipeline.BACKFILL_POLL_SECONDS", 0)
+    monkeypatch.setattr("frostproof._pipeline._MAX_BLOCK_REQUEST_COUNT", 2)
+    monkeypatch.setattr("frostproof._pipeline.MAX_RUNNING_BLOCK_COUNT", 1)
+    monkeypatch.setattr(
+        "frostproof.Client.get_group", lambda _, group: SimpleNamespace(can_sign=group != "stalled")
+    )
+
+    def create_batch_response(body):
+        results = [
+            create_problem(429)
+            if item["group"] == "stalled"
+            else create_signed_response(idempotency_key=item["idempotency_key"])[2]["results"][0]
+            for item in body["requests"]
+        ]
+        return 200, {}, {"results": results}
+
+    server = start_server(*[create_batch_response] * 1000)
+    # The key is the block's index. Each block starts after the previous one has ended.
+    groups = ["group-0", "stalled"] * 2 + ["group-0"]
+    requests = [
+        SignRequest(group, REQUEST.statement, str(index // 2)) for index, group in enumerate(groups)
+    ]
+    pinned_keys = dict.fromkeys(groups, GROUP_KEY.public_key().public_bytes_raw())
+    url = f"http://127.0.0.1:{server.server_port}"
+    with Client(url, pinned_keys=pinned_keys, response_timeout_seconds=60) as client:
+        results = [result for _, result in client.sign_in_order(requests, timeout_seconds=60)]
+    if "cannot sign" not in str(results[1]) or any(isinstance(r, Exception) for r in results[::2]):
+        pytest.fail(f"results is {results}, expected that only the stalled group is not signed")
+    shared_calls = [body["requests"] for _, body in server.calls if len(body["requests"]) > 1]
+    assert {items[0]["idempotency_key"] for items in shared_calls} == {"0"}

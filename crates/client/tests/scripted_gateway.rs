@@ -19,7 +19,7 @@ use frostproof_client::*;
 use frostproof_protocol::{get_public_key, sign_message, wire::HistoryQuery};
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
-use tokio::{net::TcpListener, time::sleep};
+use tokio::{net::TcpListener, sync::Notify, time::sleep};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const REQUEST_ID: RequestId = RequestId([7; 16]);
@@ -341,6 +341,48 @@ async fn batch_skips_retry_after_once_for_each_unavailable_gateway() {
         .await;
     let log = log.lock().unwrap();
     assert!(log.iter().filter(|call| !call.body.is_null()).count() <= 3);
+}
+
+/// One gateway answers each item with 503. The other is silent until 500 ms after the second answer.
+async fn sign_batch_during_outage(
+    retry_after_seconds: u64,
+    timeout: Duration,
+) -> Result<SignedRequest, Error> {
+    let second_call = Arc::new(Notify::new());
+    let notifier = second_call.clone();
+    let (isolated_url, _) = start_gateway(move |_, call_index| {
+        if call_index == 1 {
+            notifier.notify_one();
+        }
+        let body = json!({"results": [create_problem_body(503)]});
+        ([("retry-after", retry_after_seconds)], Json(body)).into_response()
+    })
+    .await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let lost_url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(async move {
+        second_call.notified().await;
+        sleep(Duration::from_millis(500)).await;
+        let body = json!({"results": [create_signed_body(b"a")]});
+        axum::serve(listener, Router::new().fallback(Json(body))).await
+    });
+    let (requests, mut results) = ([create_request("a")], Vec::new());
+    create_client(&[&isolated_url, &lost_url])
+        .sign_batch(&requests, timeout, |_, result| results.push(result))
+        .await;
+    results.remove(0)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the batch waits for the whole Retry-After")]
+async fn known_issue_k22_batch_waits_for_retry_after_although_a_lost_gateway_returns() {
+    start_virtual_clock();
+    sign_batch_during_outage(1, TIMEOUT).await.unwrap();
+    let result = sign_batch_during_outage(3600, Duration::from_secs(3)).await;
+    assert!(
+        result.is_ok(),
+        "known issue: the batch waits for the whole Retry-After"
+    );
 }
 
 #[test]

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, duplex},
+    io::{AsyncReadExt, AsyncWriteExt, copy, duplex, split},
     sync::{Notify, mpsc},
     time::{Instant, sleep, timeout},
 };
@@ -541,6 +541,61 @@ async fn small_frame_overtakes_a_bulk_frame_that_is_being_written() {
     client.link.send("after".into()).unwrap();
     assert_eq!(server.events.expect_frame().await.len(), "after".len());
     assert!(server.events.expect_frame().await == bulk_frame);
+}
+
+/// A TCP socket's unsent bytes add as much again.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a small frame waits for several pieces")]
+async fn known_issue_k3_small_frame_waits_for_buffered_pieces_on_a_slow_uplink() {
+    /// 5 Mbit/s.
+    const BYTES_PER_MS: usize = 625;
+    struct SlowUplink(Arc<MemoryNetwork>);
+
+    impl Connector for SlowUplink {
+        fn connect<'a>(&'a self, address: &'a str) -> StreamFuture<'a> {
+            Box::pin(async move {
+                let (client, relay) = duplex(BYTES_PER_MS);
+                let (mut client_reader, mut client_writer) = split(relay);
+                let (mut server_reader, mut server_writer) = split(self.0.connect(address).await?);
+                tokio::spawn(async move { copy(&mut server_reader, &mut client_writer).await });
+                tokio::spawn(async move {
+                    let mut buffer = [0; BYTES_PER_MS];
+                    while let Ok(length @ 1..) = client_reader.read(&mut buffer).await
+                        && server_writer.write_all(&buffer[..length]).await.is_ok()
+                    {
+                        sleep(Duration::from_millis(1)).await;
+                    }
+                });
+                Ok(Box::new(client) as BoxedStream)
+            })
+        }
+    }
+
+    let mut server = Server::start(LinkOptions::default());
+    let (sender, mut events) = Events::create_channel();
+    let _dialer = spawn_dialer(
+        create_identity(CLIENT_SEED),
+        "memory".into(),
+        get_key(SERVER_SEED),
+        LinkOptions::default(),
+        Arc::new(SlowUplink(server.network.clone())),
+        sender,
+    );
+    let link = events.expect_connected().await;
+    server.events.expect_connected().await;
+    link.send_bulk([1; 32], vec![0; 4 << 20].into()).unwrap();
+    let mut max_wait = Duration::ZERO;
+    for _ in 0..10 {
+        let sent_at = Instant::now();
+        link.send("result".into()).unwrap();
+        assert_eq!(server.events.expect_frame().await.len(), "result".len());
+        max_wait = max_wait.max(sent_at.elapsed());
+    }
+    let piece_time = Duration::from_millis((send_queue::PIECE_BYTES / BYTES_PER_MS) as u64);
+    assert!(
+        max_wait <= 2 * piece_time,
+        "known issue: a small frame waits for several pieces: max_wait is {max_wait:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -67,3 +67,28 @@ async fn delayed_cancellation_neither_refuses_nor_returns_a_later_request_with_t
     reply.expect_problem(404, "request_not_found");
     assert!(cluster.reader.is_pending(&id.parse().unwrap()));
 }
+
+/// The call's read barrier stands in for a pause of its gateway.
+#[tokio::test]
+#[should_panic(expected = "known issue: a delayed call cancels a later request")]
+async fn known_issue_k17_cancellation_that_is_read_late_refuses_a_later_request_with_the_same_id() {
+    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let (path, id) = submit_request(&leader.client, "key").await;
+    let barrier_guard = follower.replica.barrier_lock.lock().await;
+    let mut barrier_counts = follower.replica.started_barrier_count.subscribe();
+    let reuse_key = async {
+        barrier_counts.changed().await.unwrap();
+        cluster.sign_request(&id);
+        cluster.commit_command(Command::PruneExpired {
+            end_sequence: u64::MAX,
+            policy_revision: 0,
+        });
+        assert_eq!(submit_request(&leader.client, "key").await.1, id);
+        drop(barrier_guard);
+    };
+    tokio::join!(follower.client.post(&path, ""), reuse_key);
+    assert!(
+        cluster.reader.is_pending(&id.parse().unwrap()),
+        "known issue: a delayed call cancels a later request"
+    );
+}

@@ -99,7 +99,7 @@ async fn known_issue_k25_unread_response_behind_a_proxy_outlasts_the_stall_timeo
 /// For a caller that reads 8 kB/s, the proxy's buffers accept data every 30 s.
 #[tokio::test]
 #[should_panic(expected = "known issue: a slow reader's response is truncated")]
-async fn known_issue_k24_slow_reader_behind_a_proxy_loses_its_response_while_memory_is_short() {
+async fn known_issue_k29_slow_reader_behind_a_proxy_loses_its_response_while_memory_is_short() {
     let options = HttpOptions {
         max_buffered_body_bytes: 1_000_000,
         ..Default::default()

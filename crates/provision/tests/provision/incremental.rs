@@ -287,3 +287,21 @@ fn damaged_copy_stops_a_start_unless_it_is_only_a_cache() {
         }
     }
 }
+
+/// Deleting the file is how an operator starts a node whose copy is damaged.
+#[test]
+#[should_panic(expected = "known issue: the node starts with an earlier edition")]
+fn known_issue_k19_node_without_its_changes_file_starts_with_an_earlier_edition() {
+    let mut node = Node::start(0);
+    node.deliver(|document| document.groups[0].retired = true)
+        .unwrap();
+    assert_eq!(node.restart().unwrap().get_document().serial, 2);
+    let path = node.directory.path().join(CHANGES_FILE_NAME);
+    fs::remove_file(path).unwrap();
+    let serial = (node.restart().ok()).map(|manifest| manifest.get_document().serial);
+    assert_ne!(
+        serial,
+        Some(1),
+        "known issue: the node starts with an earlier edition"
+    );
+}

@@ -343,6 +343,46 @@ fn successor_of_a_slow_leader_leaves_a_degraded_region() {
     }
 }
 
+/// Returns whether the leader is replaced within a minute of `start_fault`, which follows a slow
+/// leader's transfer by `delay`.
+fn is_faulty_successor_replaced(delay: Duration, start_fault: fn(&mut Cluster)) -> bool {
+    let mut cluster = Cluster::new(3, [1, 2, 2], 1);
+    cluster.run_for(SECOND * 12);
+    cluster.replicas[1].write_duration = MILLISECOND * 150;
+    cluster.run_until_transfer();
+    cluster.replicas[1].write_duration = Duration::ZERO;
+    cluster.run_for(delay);
+    assert_eq!(cluster.transfer_count, 1);
+    let successor_index = cluster.leader_index;
+    start_fault(&mut cluster);
+    cluster.run_for(SECOND * 60);
+    cluster.leader_index != successor_index
+}
+
+fn assert_faulty_successor_is_replaced(start_fault: fn(&mut Cluster)) {
+    assert!(is_faulty_successor_replaced(SECOND * 10, start_fault));
+    assert!(
+        is_faulty_successor_replaced(SECOND * 2, start_fault),
+        "known issue: the successor's fault counts as load"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the successor's fault counts as load")]
+fn known_issue_k27_successor_of_a_slow_leader_stays_with_a_slow_disk() {
+    assert_faulty_successor_is_replaced(|cluster| {
+        cluster.replicas[cluster.leader_index].write_duration = MILLISECOND * 150;
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: the successor's fault counts as load")]
+fn known_issue_k27_successor_of_a_slow_leader_stays_with_links_that_are_60_ms_longer() {
+    assert_faulty_successor_is_replaced(|cluster| {
+        cluster.fault = Some((cluster.get_leader_region(), Some(60)));
+    });
+}
+
 /// The load explains any excess that is shorter than an election while the leader has no past.
 #[test]
 fn leader_leaves_a_region_that_degrades_soon_after_its_arrival() {

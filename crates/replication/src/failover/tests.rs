@@ -302,8 +302,8 @@ fn winner_of_an_election_hands_over_only_if_the_followers_write_faster() {
 
 /// All disks are equally slow, but the followers begin their first slow write one write later.
 #[test]
-#[should_panic(expected = "known issue: the leader hands over to an equally slow follower")]
-fn known_issue_k14_leader_hands_over_when_all_disks_turn_slow() {
+#[should_panic(expected = "known issue: leadership is transferred to an equally slow follower")]
+fn known_issue_k14_leadership_is_transferred_when_all_disks_turn_slow() {
     const WRITE_DURATION: Duration = Duration::from_millis(500);
     let mut leader = Leader::start();
     let mut follower_storage = StorageMonitor::default();
@@ -327,7 +327,7 @@ fn known_issue_k14_leader_hands_over_when_all_disks_turn_slow() {
     });
     assert_ne!(
         action, SLOW_HANDOVER,
-        "known issue: the leader hands over to an equally slow follower"
+        "known issue: leadership is transferred to an equally slow follower"
     );
 }
 

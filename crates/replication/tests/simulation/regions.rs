@@ -15,12 +15,16 @@ const ROUNDING: Duration = Duration::from_millis(60);
 
 /// Returns once region 1 leads, where the clients are.
 fn launch_regions(seed: u64) -> (Cluster, usize) {
+    launch_with_round_trips(seed, ROUND_TRIPS_MS)
+}
+
+fn launch_with_round_trips(seed: u64, round_trips_ms: [u32; 3]) -> (Cluster, usize) {
     let mut cluster = Cluster::new(REPLICA_COUNT, seed);
     for first in 0..REPLICA_COUNT {
         for second in 0..first {
             let round_trip_ms = match (first % 3, second % 3) {
                 (first, second) if first == second => 2,
-                (first, second) => ROUND_TRIPS_MS[first + second - 1],
+                (first, second) => round_trips_ms[first + second - 1],
             };
             cluster.set_link_latency(first, second, MILLISECOND * round_trip_ms / 2);
         }
@@ -60,6 +64,27 @@ fn best_survivor_leads_after_two_and_a_half_round_trips_although_the_others_lack
     cluster.run_for(MILLISECOND * 160 + ROUNDING);
     let leading_term = cluster.get_status(2).leading_term;
     assert_eq!(leading_term.map(|term| term >> 16), Some(raft_term + 1));
+}
+
+/// A request takes two commits, of which one waits for the election. This simulation has neither a
+/// signing round nor a client's failover, so its survivors are further apart than the issue needs.
+#[test]
+#[should_panic(expected = "known issue: a lost region adds over a second")]
+fn known_issue_k12_lost_region_adds_over_a_second_with_distant_survivors() {
+    let (mut cluster, _) = launch_with_round_trips(23, [320, 300, 40]);
+    let measure_wait = |cluster: &mut Cluster| {
+        cluster.run_rounds(0, 3);
+        cluster.take_longest_wait(&[0])
+    };
+    // This one includes the calls of the cluster's start.
+    measure_wait(&mut cluster);
+    let normal_wait = measure_wait(&mut cluster) * 2;
+    [1, 4].iter().for_each(|index| cluster.isolate_node(*index));
+    let wait = measure_wait(&mut cluster) + measure_wait(&mut cluster);
+    assert!(
+        wait <= normal_wait + SECOND,
+        "known issue: a lost region adds over a second: wait is {wait:?}, normal_wait is {normal_wait:?}"
+    );
 }
 
 #[test]

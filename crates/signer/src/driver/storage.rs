@@ -522,6 +522,20 @@ mod tests {
         assert_eq!(read_counters(directory.path()), [0, 1]);
     }
 
+    /// The header is that of a further attempt at a logged statement. Only a sync writes the header file.
+    #[test]
+    #[should_panic(expected = "known issue: one batch syncs two files")]
+    fn known_issue_k31_batch_with_a_further_attempt_syncs_the_header_file_too() {
+        let directory = tempfile::tempdir().unwrap();
+        let storage = start_storage(directory.path());
+        let records = vec![create_record(get_unix_ms())];
+        storage.append_records(1, records, vec![create_header(1)], true);
+        storage.stop();
+        assert_eq!(storage.poll_synced_batch_number(Waker::noop()), 1);
+        let sync_count = 1 + read_counters(directory.path()).len();
+        assert_eq!(sync_count, 1, "known issue: one batch syncs two files");
+    }
+
     #[test]
     fn headers_of_a_closed_segment_survive_a_restart() {
         let directory = tempfile::tempdir().unwrap();

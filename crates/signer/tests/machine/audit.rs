@@ -160,3 +160,15 @@ fn balanced_load_and_a_sole_coordinator_are_served_on_a_low_disk() {
     harness.signer.handle_disconnect(harness.now, key);
     assert_eq!(count_shares(&mut harness, [0], 100..400), [300]);
 }
+
+/// Coordinator 1 is connected, and starts no round.
+#[test]
+#[should_panic(expected = "known issue: the only working coordinator is declined")]
+fn known_issue_k10_idle_coordinator_stops_the_other_on_a_low_disk() {
+    let mut harness = start_with_coordinators(2, LOW_FREE_BYTES);
+    assert_eq!(
+        count_shares(&mut harness, [0], 0..100),
+        [100],
+        "known issue: the only working coordinator is declined"
+    );
+}

@@ -135,7 +135,7 @@ async fn gateway_with_damage_in_both_files_of_a_segment_gets_them_from_a_peer() 
 
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue: the gateway has exited")]
-async fn known_issue_k18_gateway_exits_on_a_damaged_segment_that_its_peers_have_deleted() {
+async fn known_issue_k28_gateway_exits_on_a_damaged_segment_that_its_peers_have_deleted() {
     let run_cluster = async {
         let cluster = FaultCluster::start().await;
         let ids = fill_segments(&cluster, "gateway-2").await?;

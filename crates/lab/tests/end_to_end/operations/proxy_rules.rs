@@ -316,7 +316,7 @@ async fn stock_tool_haproxy_repeats_a_small_response_whose_gateway_hangs() -> Re
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs haproxy and openssl"]
 #[should_panic(expected = "known issue: the call waited for the slow checks")]
-async fn known_issue_k24_stock_tool_haproxy_waits_for_a_gateway_that_hangs_during_an_election() {
+async fn known_issue_k30_stock_tool_haproxy_waits_for_a_gateway_that_hangs_during_an_election() {
     static HAS_ANY_HUNG: AtomicBool = AtomicBool::new(false);
     static SLOW_CHECK_COUNT: AtomicUsize = AtomicUsize::new(0);
     let count_check = async || {
