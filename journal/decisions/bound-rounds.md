@@ -15,6 +15,26 @@ One paused member that had no part in the round delayed each exclusion in its gr
 
 Bit 52 of the counter marks a bound id, since 0.3.0 counts from 0 and accepts counters below 2^53. The other 8 bytes of `boot_id` stay random for each process.
 
+## Why a silent selected member still costs 4 s
+
+**P6 needs that wait, and P3 does not.** A bundle proves the member's own signed invalid share against the package that it signed, so no timeout can get an honest member excluded.
+P6 promises more: no member is blamed for a round in which members signed different packages. The round id binds the set, but not the commitments or the message. So the coordinator can still give one selected member
+a second package under the same id, and that member's header is then the only proof. An exclusion is never undone, so the leader must hear that member first.
+
+It cannot tell a paused member from a distant one that holds such a header, or from a cheater's accomplice that will never answer. The wait therefore has a bound, which P4 needs: 3 s for the longest supported round trip, and the second
+that a header may wait for its report. `selected_member_that_objects_after_the_timeout_causes_a_ban_and_undoes_no_exclusion` shows both sides of it. Coordinators omit the accused in that group meanwhile, so the wait delays the record, and does not let the cheater spoil more attempts.
+
+| alternative | result |
+| --- | --- |
+| Wait 100 ms for connected members, and not for others, as 0.2.0 did | Built. It [broke P6](../bugs/objection-timeout.md) when the holders of the second package were 160 ms away. |
+| Wait for no member outside the round, without the binding | Built. It broke P6 in 6 of 4,000 seeds. It would not have helped a round with a silent selected member either. |
+| Let another coordinator's case against the same member decide | Built and kept. That round may have no silent member, so its case is sent 100 ms after the first starts to wait. It helps only if such a case exists. |
+| Count an envelope as the answer | Not built; see above. A member that was paused before its share has sent none. |
+| A timeout from the member's measured round trips | Not built. A holder that is paused or cut off is late by any amount, so a shorter timeout only widens the exception to P6. |
+
+The lab reports these rounds apart, as `silent_round_exclusion_delay`, and the others as `responsive_round_exclusion_delay`. It reads the selected members from the round id of the cheater's first invalid share,
+and compares them with the injected faults, never with the delay. `exclusion_delay` still has both.
+
 ## Members of 0.3.0
 
 They sign a package that does not match its id, so the leader must know that a silent member is upgraded. A link of version 4 shows that. The leader remembers it for an offline member only if that link was open during its term:

@@ -12,6 +12,8 @@ The limit in the wave is a p99 of three round trips, 240 ms. A run has about 30 
 With 1% of the signers paused, one case in eight takes the last row. Its floor is two round trips plus 100 ms. For a distant cheater the lab overstates that by
 half a round trip, because it delays only what signers write.
 
+Those 100 ms later became 4 s, and apply only to [a member that was selected for the round](bound-rounds.md#why-a-silent-selected-member-still-costs-4-s).
+
 ## Checking near shares early
 
 `experiments/early-share-check` checks the sum of the near members' shares while the distant ones are in flight. In one run, the median for near cheaters fell from 175 to 95 ms, and
