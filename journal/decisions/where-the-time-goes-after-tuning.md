@@ -45,5 +45,5 @@ Three runs of a1d3661 on the same Zen 3. `region-wave` was shortened to 80 s, so
 | --- | --- |
 | The p99 with a lost zone | Half of the slow requests fall in the zone's return, which coincides with a release. Paused signers take most of the allowed 1%. See [the timeline](release-timeline.md). |
 | A lost or degraded region | [Detection and the election](degraded-regions.md) leave no margin. |
-| Mass restarts | Both meet or nearly meet their limit on [small topologies](mass-restarts.md), and miss it when 2,500 signers share one machine. The signers' case is not traced. |
+| Mass restarts | Both meet or nearly meet their limit on [small topologies](mass-restarts.md), and miss it when 2,500 signers share one machine. [The trace](mass-restarts.md#the-trace-of-both-cases) finds the lab's serial restart, and that machine's CPU time. |
 | The rate with IFMA | [The cryptography alone](signers-in-three-regimes.md) costs as much as the target allows. |
