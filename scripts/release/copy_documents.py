@@ -18,8 +18,6 @@ PATHSPECS = [
     "CHANGELOG.md",
     "deploy",
     "docs",
-    # The manual links to the journal for its measurements.
-    "journal",
     # The README's sample for frostproof-check.
     "testdata/evidence/bundles/invalid-share.json",
     "testdata/evidence/manifest-3-of-5.json",
