@@ -103,3 +103,10 @@ for about 3 s of CPU time before it listens, and competes with the dials meanwhi
 
 A restarted coordinator can lack signers for 8 s [while three others are connected](zone-return.md#reconnections-after-a-restart). After all coordinators were killed, a signer has no link and hurries, and a restarted signer has never had a link, so neither extends its backoff.
 The known issue stays: without the extension, the handshakes and pools of a returning zone would again come within 2 s.
+
+## The first start
+
+With six coordinators and delays, 2,500 signers on one machine take 13 to 18 s to become ready, where 0.3.0 takes about 10 s. The probable cause is the short backoff for a stopped listener, which also applies before the first link.
+While none of its eleven peers listens, a signer dials 58 times a second and takes 13 ms of CPU time a second, against 6.5 and 2 ms under 0.3.0. For 2,500 that is all 32 cores, while the listeners validate the manifest.
+`experiments/mass-restarts/first-dial.patch` would use the regular backoff until the first link. The one full-size run without it failed on an overloaded machine, so the cause is unconfirmed, and the patch is untested.
+It was left out: on its own machine a signer spends about 1% of a core on those dials, and the patch adds an option.
