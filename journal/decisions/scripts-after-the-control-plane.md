@@ -89,3 +89,65 @@ The tests of dispatch and quotas are as strict as before. These rules had lost t
 | The self-check ignores the sign of x | `negated_nonce_yields_no_share` |
 
 One mutation survived: a case that awaits objections is never overdue, however few members the leader has heard.
+
+## Release 0.4.0
+
+All 163 scripts ran once, unchanged, on `627b34f6`. About six ran at a time, beside up to six other runs, on 32 shared cores with a load average of 66 to 470.
+136 passed, 24 stopped at a changed procedure or file layout, and three reported their bug for [another cause](#three-other-failures). No run lost a request or gave a wrong answer.
+The script of the empty gateway that downloads snapshot after snapshot is not among them. Two scripts use a malicious member, which was compiled from the same commit, in one case after renaming a call to `list_encoded_commitments`.
+
+Each of the 24 was ported again, with its timeouts and workload except as shown, and each port passed. A model also read each replacing test against its script. That model wrote the ports too, and no other one has checked them.
+
+| script | what changed on purpose | port | test in this repository |
+| --- | --- | --- | --- |
+| `clock_jump_retention` | Retention follows the running time. | Its last step sets a period of 2 s. | `retention_follows_the_replicated_period_and_keeps_refusals` |
+| `retry-refused-ignored-after-outage` | A cancellation is final. | It retries a refusal for the deadline. | `retry_replaces_a_refusal_after_an_outage` |
+| `revoke-fails-after-revoking` | A revocation returns at once. | A proxy withholds the response until the gateway is killed. | `revocation_whose_response_was_lost_succeeds_only_for_a_token_that_existed` |
+| `rejections_not_counted` | `/metrics` on `http_listen` needs a leader. | It reads `metrics_listen`. | `rejections_without_a_leader_are_counted`, `waiting_calls_of_one_token_are_bounded_and_block_no_other_token` |
+| `redefined_group_served`, `group_list_ignores_binding` | A gateway that cannot verify the committed edition is not ready. | They wait for `manifest_mismatch`. | `empty_gateway_whose_file_redefines_a_group_serves_only_the_committed_key` |
+| `stale_leader_stalls_requests` | The same | The same. That gateway became the leader, and gave the leadership up. | `leader_that_cannot_verify_the_edition_transfers_the_leadership` |
+| `retention-drops-group-binding` | Links with 0.1.0 are refused. | It upgrades through 0.3.0, sets a period of 1 s, and waits for `manifest_mismatch`. | `retention_keeps_the_binding_of_a_request_of_command_version_1` |
+| `upgrade_refuses_running_extract` | The same | It upgrades through 0.3.0. | `starts_after_an_upgrade_without_the_groups_of_other_signers` |
+| `announced-term-falls-back` | The same | It starts from 0.3.0, which lacks the trigger. | `term_grows_with_the_first_membership_that_has_keys_only_once_it_is_committed`, and the refusal's test in the next row |
+| `no_handover_with_old_coordinators`, `gateway_down_alert_silent_during_upgrade` | The same | The same | `refusal_of_a_release_before_0_3_names_its_key_and_the_upgrade_path` |
+| `publish-fails-before-added-gateway-starts` | An added gateway starts before the publication. | It starts first. | `single_gateway_adds_two_others_only_once_they_run` |
+| `rekey-beside-full-disk-stops-cluster` | The same | The same | `full_disk_blocks_a_removal_that_would_need_it_but_no_rekey` |
+| `rekeyed-lost-disk-diverges` | The same | It starts first, and refuses its disk. | `lost_disk_is_refused_under_a_new_key` |
+| `emptied-gateway-forgets-editions` | A new key runs beside the old one. | It starts first, on its own ports. | `emptied_gateway_rejoins_after_both_of_its_first_peers_were_rekeyed` |
+| `replaced-key-request-never-reauthorized` | The same | The same, and it waits for the new voter after the members' return. | `pending_request_of_a_replaced_key_is_signed_through_its_successor` |
+| `follower_crash_during_rekey` | The same | It starts first, on its own ports. In all six of its clusters the follower hung after the learner's addition and before the change of voters. | `follower_that_hangs_during_a_rekey_restarts_without_a_declaration`, `follower_restarts_at_each_stage_of_a_rekey` |
+| `mistaken-addresses-cannot-be-corrected` | The publication checks a moved gateway. | It accepts the refusal. | `rekey_in_place_and_mistaken_addresses_are_refused_and_can_be_corrected` |
+| `new-address-needs-running-cluster`, `address_edition_needs_leader` | A publication needs a leader. | They set `peer_addresses`. | `peer_addresses_end_an_outage_in_which_no_edition_can_be_published` |
+| `leaving-voter-blocks-election` | The edition is in the log, so the joint membership is no longer the second long packet. | Its filter selects packets of 565 to 588 bytes. | `leader_is_elected_when_only_a_leaving_voter_has_the_joint_membership`, in the simulation |
+| `index-manifest-bit-flip-drops-requests`, `damaged-store-spreads-by-snapshot` | After 30,000 requests the index has no table. | They submit until it has one, at 60,000 and 80,000 requests. The gateway refuses the damaged list. | `each_bit_flip_in_a_table_list_is_refused` |
+
+The port of `leaving-voter-blocks-election` asserts its trigger: exactly two links stall, the leaving voter is sent the entry, and the leader does not commit it. The entry's packet has 580 or 584 bytes, the one before it about 552, and a probe 593 to 601.
+The first filter, of 570 to 595 bytes, also dropped probes, and that assertion failed. With the narrower one, the port passed six runs of six, and its control passed.
+
+Two scripts still pass without testing their bug. `proxy_repeats_revocation` has the test that is named above. A port of `unreadable-store-does-not-stop-leader` fails the reads of all present value files, and passed: the leader exits, and the follower catches up.
+
+### Three other failures
+
+| script | first run | further runs | cause |
+| --- | --- | --- | --- |
+| `old-cluster-gateway-leads-restored-cluster` | `/readyz` of the resumed gateway answered 200. | A copy that also calls it throughout failed 2 runs of 6, and 1 of 6 on 0.3.0. | [As before](#the-intermittent-script). The last 200 came 0.14 s after the resumption. Every read and submission with the revoked token got 503, also within that time. |
+| `cheater_in_more_than_three_attempts` | 4 spoiled attempts at two coordinators. The run took 68 s in place of 14. | 2 in each of 12 runs with a trace, and 1 to 3 in six on 0.3.0. | Probably the known issue K1, through a slow disk. |
+| `declined_release_starves_allowed_files` | 172 of 600 allowed files missed their deadline of 30 s. | Six runs, three of them on tmpfs, finished in 9 to 12 s, as did three on 0.3.0. | Probably the disk: at about that time, tasks waited for I/O 80% of the time. |
+
+The last two runs had no trace, so their causes are inferred from copies.
+
+- **The cheater.** Pausing the leader for 1 s, or the coordinator with the proof for 6 s, gave at most 2 spoiled attempts in six runs each, so those guesses were wrong. A delay in each fsync of every node reproduced the failure:
+  3 and 3 attempts at 0.3 s, 7 and 10 at 1 s, and 20 and 23 at 2 s. A signer syncs its audit record before a statement's first share, so the invalid shares are late, and the leader dispatches again before any proof exists.
+  The delay also lengthens the packet loss, to 4 and 6 s. On 0.3.0 the runs had 3 and 3 attempts at 0.3 s, and 7 in one at 2 s; the other three ended without a verdict.
+- **The declined release.** Unlike in the original bug, the members had seen every allowed file that was refused. Refusals advanced in steps of 64 between stalls of seconds, as they do with a delay in each fsync.
+  With 0.2 s, the allowed files were signed after 6 s, and after 12 s on 0.3.0. With 1 s they took 32 s, and 12 s on 0.3.0, in one run each. Those runs passed, so the failure itself was not reproduced. The control passed at 0.2 s, and at 1 s stopped at a status call that failed.
+
+### A partial second pass
+
+`82379d44` has a further fix in the gateway, so the scripts ran again on it, without the 24, at a load average of 200 to 2,500. The pass was stopped to free the machine after 113 verdicts.
+111 scripts passed, among them all scripts for the bugs of 0.3.0 that ran in the first pass, and the three above. Two that had passed on `627b34f6` reached no verdict, at a load average of 330 to 625. Neither was traced or run again.
+
+| script | result |
+| --- | --- |
+| `ban_dismisses_accused_cheater` | No group had f + 1 accusations. The script has about 0.25 s for them before the ban, and in the first pass only one group of 20 got them. |
+| `share-checks-expire` | Its 90 s ran out, as they did on the starved CPUs of `cebe09e`. |
