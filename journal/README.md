@@ -23,6 +23,7 @@ One entry for each key decision, with its options, figures and failures.
 | [bound-rounds](decisions/bound-rounds.md) | An exclusion waited for members that could not object |
 | [canonical-encoding](decisions/canonical-encoding.md) | Canonical encoding and the bundle file |
 | [case-contents](decisions/case-contents.md) | A case carries only the accused envelope |
+| [check-of-0.4.0](decisions/check-of-0.4.0.md) | The independent check of 0.4.0 |
 | [ci-time](decisions/ci-time.md) | The time of CI |
 | [client-hedging](decisions/client-hedging.md) | Hedging in the clients |
 | [client-retries](decisions/client-retries.md) | Retries in the client and in `frostproof sign` |
