@@ -16,11 +16,9 @@ use crate::cluster::{Cluster, wait_until};
 use crate::deployment::{Deployment, has_mismatch};
 use crate::support::{TestMachine, build_command, get_node_directory};
 
-/// Grows a cluster from replica 0 to three, and then stops that replica and restores the disk and
-/// the configuration that it had alone. Also returns its latest configuration.
-async fn roll_back_to_a_single_replica(has_term_ids: bool) -> (Cluster, ReplicaConfig) {
-    let mut cluster = Cluster::new(3);
-    cluster.has_term_ids = has_term_ids;
+/// Grows `cluster` from replica 0 to three. Returns the configuration that replica 0 had alone, and
+/// keeps a backup of its disk from then.
+async fn grow_single_replica(cluster: Cluster) -> (Cluster, ReplicaConfig) {
     let mut deployment = Deployment::launch_cluster(cluster, &[0]).await;
     deployment.cluster.shut_down_node(0).await;
     deployment.cluster.back_up_disk(0);
@@ -29,13 +27,15 @@ async fn roll_back_to_a_single_replica(has_term_ids: bool) -> (Cluster, ReplicaC
     deployment.cluster.commit_commands(0, 5, 100).await;
     deployment.publish_peers(&[0, 1, 2], &[0, 1, 2]);
     deployment.start_voters(&[0, 1, 2]).await;
-    let mut cluster = deployment.cluster;
-    cluster.commit_commands(0, 5, 100).await;
+    deployment.cluster.commit_commands(0, 5, 100).await;
+    (deployment.cluster, old_config)
+}
 
+/// Stops replica 0, and restores its backup and `old_config`. Returns its latest configuration.
+async fn roll_back_replica(cluster: &mut Cluster, old_config: ReplicaConfig) -> ReplicaConfig {
     cluster.crash_node(0).await;
     cluster.restore_disk(0);
-    let latest_config = std::mem::replace(&mut cluster.configs[0], old_config);
-    (cluster, latest_config)
+    std::mem::replace(&mut cluster.configs[0], old_config)
 }
 
 /// Holds the checkpoint that the test has stored.
@@ -130,9 +130,35 @@ async fn fork_that_release_0_3_has_recorded_stays_out_until_a_restore() {
 }
 
 /// Without a witness, it returns once the rolled-back replica leads alone while its peers are down.
-async fn fork_single_replica(has_term_ids: bool) -> (Cluster, ReplicaConfig) {
-    let (mut cluster, latest_config) = roll_back_to_a_single_replica(has_term_ids).await;
+async fn fork_single_replica() -> (Cluster, ReplicaConfig) {
+    let (mut cluster, old_config) = grow_single_replica(Cluster::new(3)).await;
+    let latest_config = roll_back_replica(&mut cluster, old_config).await;
     cluster.crash_all().await;
+    cluster.start_node(0).await;
+    cluster.wait_for_gate(0, GateState::is_open).await;
+    (cluster, latest_config)
+}
+
+/// As `fork_single_replica`, but the fork leads in the term of its peers' last entries, so that it
+/// reuses their log ids. A repeated election or a handover on either side would prevent that.
+async fn fork_in_the_same_term(has_term_ids: bool) -> (Cluster, ReplicaConfig) {
+    const LONG_DURATION: Duration = Duration::from_secs(10);
+    let mut cluster = Cluster::new(3);
+    cluster.has_term_ids = has_term_ids;
+    let initial_settings = cluster.configs[0].settings.clone();
+    for config in &mut cluster.configs {
+        config.settings.min_failure_timeout = LONG_DURATION;
+        config.settings.max_failure_timeout = LONG_DURATION;
+    }
+    cluster.configs[0].settings.leader_preference = LONG_DURATION;
+    let (mut cluster, old_config) = grow_single_replica(cluster).await;
+    // The followers stop first, since they would elect a successor at once.
+    for index in [1, 2] {
+        cluster.crash_node(index).await;
+        cluster.configs[index].settings = initial_settings.clone();
+    }
+    cluster.configs[0].settings = initial_settings;
+    let latest_config = roll_back_replica(&mut cluster, old_config).await;
     cluster.start_node(0).await;
     cluster.wait_for_gate(0, GateState::is_open).await;
     (cluster, latest_config)
@@ -203,7 +229,7 @@ async fn discard_fork(mut cluster: Cluster, latest_config: ReplicaConfig) {
 #[tokio::test]
 async fn fork_is_not_copied_whether_or_not_it_has_purged_its_log() {
     for is_purged in [false, true] {
-        let (mut cluster, latest_config) = fork_single_replica(true).await;
+        let (mut cluster, latest_config) = fork_single_replica().await;
         let first_segment = cluster.list_segments(0).remove(0);
         commit_forked_commands(&cluster, 40, 100).await;
         while is_purged && first_segment.exists() {
@@ -230,7 +256,7 @@ async fn fork_is_not_copied_whether_or_not_it_has_purged_its_log() {
 
 #[tokio::test]
 async fn fork_whose_last_commands_equal_those_of_its_cluster_does_not_rejoin() {
-    let (mut cluster, latest_config) = fork_single_replica(true).await;
+    let (mut cluster, latest_config) = fork_in_the_same_term(true).await;
     // The peers' logs are higher, and hold the commands 1 to 5 at these five log ids.
     commit_forked_commands(&cluster, 1, 100).await;
     for id in 2..=5 {
@@ -249,7 +275,7 @@ async fn fork_whose_last_commands_equal_those_of_its_cluster_does_not_rejoin() {
 
 #[tokio::test]
 async fn short_fork_without_term_ids_does_not_rejoin() {
-    let (mut cluster, latest_config) = fork_single_replica(false).await;
+    let (mut cluster, latest_config) = fork_in_the_same_term(false).await;
     // The peers hold another command at this log id.
     commit_forked_commands(&cluster, 1, 100).await;
     cluster.crash_node(0).await;
@@ -265,7 +291,7 @@ async fn short_fork_without_term_ids_does_not_rejoin() {
 #[tokio::test]
 async fn long_fork_without_term_ids_is_not_copied() {
     for is_purged in [false, true] {
-        let (mut cluster, latest_config) = fork_single_replica(false).await;
+        let (mut cluster, latest_config) = fork_in_the_same_term(false).await;
         commit_forked_commands(&cluster, 40, 100).await;
         if is_purged {
             purge_forked_logs(&cluster, &[0]).await;
@@ -283,7 +309,7 @@ async fn long_fork_without_term_ids_is_not_copied() {
 
 #[tokio::test]
 async fn fork_that_receives_the_later_list_does_not_overwrite_its_former_peers() {
-    let (mut cluster, latest_config) = fork_single_replica(true).await;
+    let (mut cluster, latest_config) = fork_single_replica().await;
     commit_forked_commands(&cluster, 40, 100).await;
     (cluster.get_replica(0)).set_peers(latest_config.peers_serial, latest_config.peers.clone());
     for index in [1, 2] {
@@ -297,7 +323,8 @@ async fn fork_that_receives_the_later_list_does_not_overwrite_its_former_peers()
 
 #[tokio::test]
 async fn fork_that_meets_its_running_cluster_neither_follows_nor_overwrites_it() {
-    let (mut cluster, latest_config) = roll_back_to_a_single_replica(true).await;
+    let (mut cluster, old_config) = grow_single_replica(Cluster::new(3)).await;
+    let latest_config = roll_back_replica(&mut cluster, old_config).await;
     cluster.commit_commands(1, 5, 100).await;
     cluster.start_node(0).await;
     cluster.wait_for_gate(0, GateState::is_open).await;
