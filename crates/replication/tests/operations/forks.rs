@@ -517,6 +517,8 @@ async fn fork_is_not_copied_from_a_replica_that_has_its_state_from_a_snapshot() 
         deployment.publish_peers(indexes, &[0, 3, 4, 5]);
         deployment.start_voters(indexes).await;
     }
+    // The status shows the new voters before their entry is durable. A later commit implies that it is.
+    deployment.cluster.commit_commands(5, 1, 100).await;
     deployment.cluster.crash_all().await;
     deployment.start_voters(&[5]).await;
     deployment.publish_peers(&[5, 1], &[5, 1]);
