@@ -16,9 +16,9 @@ use crate::hooks::{CoordinatorRole, Interceptor, Step};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ReplayAllGroups {
-    /// By descriptor hash.
+    /// By descriptor hash, each with the key of the gateway that sent it.
     #[serde(skip)]
-    dispatches: BTreeMap<Hash, Box<Dispatch>>,
+    dispatches: BTreeMap<Hash, (PublicKey, Box<Dispatch>)>,
 }
 
 impl Interceptor<CoordinatorRole> for ReplayAllGroups {
@@ -28,22 +28,22 @@ impl Interceptor<CoordinatorRole> for ReplayAllGroups {
         peer: PublicKey,
         input: Input,
     ) {
-        if let Input::Gateway(_, GatewayToCoordinator::Dispatch(dispatch)) = &input {
-            if step.draw_trigger(None) {
-                for (descriptor_hash, mut dispatch) in std::mem::take(&mut self.dispatches) {
-                    dispatch.request_id = RequestId(step.node.rng.random());
-                    if let Some(group) = step.node.manifest.get_group_by_hash(&descriptor_hash) {
-                        step.record_request_injection(group, dispatch.request_id);
-                    }
-                    step.deliver(
-                        peer,
-                        Input::Gateway(peer, GatewayToCoordinator::Dispatch(dispatch)),
-                    );
+        let dispatch = match &input {
+            Input::Gateway(_, GatewayToCoordinator::Dispatch(dispatch)) => Some(dispatch),
+            _ => None,
+        };
+        // Any input starts the replay, since a round in progress can cause the ban before the next dispatch.
+        if (dispatch.is_some() || !self.dispatches.is_empty()) && step.draw_trigger(None) {
+            for (descriptor_hash, (gateway, mut dispatch)) in std::mem::take(&mut self.dispatches) {
+                dispatch.request_id = RequestId(step.node.rng.random());
+                if let Some(group) = step.node.manifest.get_group_by_hash(&descriptor_hash) {
+                    step.record_request_injection(group, dispatch.request_id);
                 }
-            } else {
-                self.dispatches
-                    .insert(dispatch.descriptor_hash, dispatch.clone());
+                let message = GatewayToCoordinator::Dispatch(dispatch);
+                step.deliver(gateway, Input::Gateway(gateway, message));
             }
+        } else if let Some(dispatch) = dispatch {
+            (self.dispatches).insert(dispatch.descriptor_hash, (peer, dispatch.clone()));
         }
         step.deliver(peer, input);
     }
