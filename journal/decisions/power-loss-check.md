@@ -113,3 +113,8 @@ The history checker's P10 has a gap that this run closed: a request that is retr
 | 1% loss each way and 10 ms of jitter | 114, 124, 108 | 168, 188, 215 | 1.52, 1.87, 2.12 |
 
 The target of 1.25 is missed, and the controls miss it too, so these machines cannot decide it. The loss caused almost no further attempts: at most 1.001 per signature. The controls' spread was not traced.
+
+## The repeat on the last changes
+
+Written before the machines were started again: does the schedule give the same result on the newest programs? And since a follower now [fetches entries in place of a second snapshot](../bugs/second-snapshot-after-a-transfer.md),
+which the schedule's log is too short to reach: do followers that took that path hold the same state as the others?
