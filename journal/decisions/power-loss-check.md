@@ -118,3 +118,47 @@ The target of 1.25 is missed, and the controls miss it too, so these machines ca
 
 Written before the machines were started again: does the schedule give the same result on the newest programs? And since a follower now [fetches entries in place of a second snapshot](../bugs/second-snapshot-after-a-transfer.md),
 which the schedule's log is too short to reach: do followers that took that path hold the same state as the others?
+
+The answers come from a `release` build of `82379d44`, on 14 other machines of the same sizes.
+
+### The schedule: the same late step, and a false alarm
+
+All 82 steps and the restore succeeded, and no node panicked. **The check failed twice: 61 requests were late, all at the saturated disk, and the restored cluster lacked one request's signature.**
+
+| measure | `82379d44` |
+| --- | --- |
+| P1: signatures; invalid | 140,340; 0 |
+| P2: requests acknowledged to the load generator; lost | 127,102; 0 |
+| P2: requests stored and finished, equal on five gateways | 142,195 |
+| P2, P9: timed requests; late; longest wait outside an outage, s | 120,530; **61**; 7.5 |
+| P3, P4: pairs of a cheater and a group; excluded; honest members accused | 65; 65; 0 |
+| P5: envelopes; reused nonces | 1,881,537; 0 |
+| P6: bans | the equivocator |
+| P7: replies to the load generator; calls of the recording client; wrong answers | 185,470; 105,164; 0 |
+| P10: honest envelopes; without an audit record | 1,727,534; 0 |
+| longest wait in seconds, when all nodes lost power for an outage of 10 s | 14.0 |
+| restore: requests; bundles; seconds until five gateways were ready | 67,909; 66 of 66; 7.6 |
+| restore: calls that seemed to precede the backup, and whose outcome it lacked | **5**, for one request |
+| falsifications detected | 37 of 37 |
+
+The second failure is the check's own: it compares the backup's start, by that gateway's clock, with the replies' times, by the clients' clock. The five replies seemed to precede the backup by 16 to 24 ms.
+But the gateway's clock was 62 to 73 ms ahead, as the acceptance times of 23 calls within 3 s of the backup show. So the first reply came at least 38 ms after the command had started, and the backup need not hold it.
+The leader's own timestamp of the signature is also later than that start. The request was pending in the backup, and was refused as `restored`, as documented.
+With the start moved by 62 ms, the smallest possible offset, the same record has no violation in 30,101 calls. The script was left as it is, and needs clocks that agree.
+
+### Followers behind a purged log
+
+`catch-up.toml` sent 20 MB/s to 2-of-3 groups for 290 s. One follower was cut off and another was killed, both for 120 s, and they returned over links of 320 Mbit/s. Later the leader was paused for 3 s.
+Each follower downloaded one snapshot, of 3.4 GB in 65 s, and no second one. All five gateways then listed the same 120,039 requests, and the three checkers found no violation.
+No log line shows the new fetch, so this run does not prove that it was used. The data was on a disk that keeps unsynced writes.
+
+`check-upgrade.py` passed again with three gateways.
+
+### Reading of the changes since `f0b2448d`
+
+| question | result |
+| --- | --- |
+| The follower marks fetched entries as committed. Can they be uncommitted? | No. They end at the position that the leader has applied, and the source answers only while its log has that very entry. 0.3.0 answers in the same way. |
+| Can a deposed leader's entries get in that way? | No. They pass through Raft as appends under its vote, and a higher vote ends the copy. |
+| Did `MemberMask` change an encoding or a condition? | None was found in the protocol, the store and the gateway. The coordinator's part was read only up to its scheduler, and the signer's not at all. |
+| Can a coordinator abuse the leader's signing delay of zero while a large message arrives? | It can keep a badly placed leader by sending one slowly. That costs time only. |
