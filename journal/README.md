@@ -98,6 +98,7 @@ One entry for each key decision, with its options, figures and failures.
 | [partial-enrollment](decisions/partial-enrollment.md) | A group starts before all members have enrolled |
 | [performance-of-0.1.0](decisions/performance-of-0.1.0.md) | Performance of release 0.1.0 |
 | [performance-of-0.2.0](decisions/performance-of-0.2.0.md) | Performance of release 0.2.0 on one machine |
+| [performance-of-0.4.0](decisions/performance-of-0.4.0.md) | Performance of release 0.4.0 on one machine, and what stops each missed target |
 | [power-loss-check](decisions/power-loss-check.md) | Real power loss after the segments |
 | [provisioning](decisions/provisioning.md) | From key packages to a manifest |
 | [proxy](decisions/proxy.md) | Failover for callers that do not hedge |
