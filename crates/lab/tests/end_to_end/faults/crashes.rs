@@ -54,12 +54,14 @@ async fn crash_at_steps(
     let qualify_step = |step: &str| format!("{}.{step}", role.as_str());
     let crash_nodes = async {
         let step = qualify_step(connection_step);
+        let dialer = match role {
+            NodeRole::Gateway => "coordinator-0",
+            _ => "signer-14",
+        };
+        // Otherwise its old process could take the step, and the restart would hide that exit.
+        cluster.kill_node(dialer)?;
         arm_step(&cluster, &step)?;
-        cluster.restart_node(if role == NodeRole::Gateway {
-            "coordinator-0"
-        } else {
-            "signer-14"
-        })?;
+        cluster.restart_node(dialer)?;
         recover_from_crash(&cluster, &step, "group-0").await?;
         for step in signing_steps.iter().copied().map(qualify_step) {
             arm_step(&cluster, &step)?;
