@@ -51,3 +51,5 @@ The counts are too small to show that a rate near 1% has fallen. Those fixes res
 | no | the fork's | restarted or running | The peers refuse if their applied state was persisted. **Otherwise they copy the fork and lose their own commands.** |
 
 So until all gateways are upgraded from 0.3.0, such a rollback is not only undetected, but can mix the two histories. This is not fixed, and the tests cover only equal terms.
+Two attempts at an expected-to-fail test of the mixed state were not deterministic. Without delays it arose in 80 of 100 runs with restarted peers, and in 64 of 100 with running ones.
+The outcome depends on which side reaches the other first. In one of the other runs the fork won an election, and both peers stopped on a gap in their logs.
