@@ -52,4 +52,4 @@ The counts are too small to show that a rate near 1% has fallen. Those fixes res
 
 So until all gateways are upgraded from 0.3.0, such a rollback is not only undetected, but can mix the two histories. This is not fixed, and the tests cover only equal terms.
 Two attempts at an expected-to-fail test of the mixed state were not deterministic. Without delays it arose in 80 of 100 runs with restarted peers, and in 64 of 100 with running ones.
-The outcome depends on which side reaches the other first. In one of the other runs the fork won an election, and both peers stopped on a gap in their logs.
+The outcome depends on which side reaches the other first. With running peers, a replica stopped on a gap in its log in 88 of 200 runs, half of them with delays. In the one log that was read, the fork had won an election, and two replicas stopped.
