@@ -53,3 +53,8 @@ The counts are too small to show that a rate near 1% has fallen. Those fixes res
 So until all gateways are upgraded from 0.3.0, such a rollback is not only undetected, but can mix the two histories. This is not fixed, and the tests cover only equal terms.
 Two attempts at an expected-to-fail test of the mixed state were not deterministic. Without delays it arose in 80 of 100 runs with restarted peers, and in 64 of 100 with running ones.
 The outcome depends on which side reaches the other first. With running peers, a replica stopped on a gap in its log in 88 of 200 runs, half of them with delays. In the one log that was read, the fork had won an election, and two replicas stopped.
+
+## A race that only an idle machine showed
+
+The Prometheus test killed one gateway of three, restarted another, and waited for the alerts of a cluster without a leader. It failed once, in a full run on an idle machine.
+Since the restart marker, such a gateway waits for its dead peer only if it stopped within about 20 ms of it, which the test happened to achieve. The test now empties that gateway's disk, so it must wait.

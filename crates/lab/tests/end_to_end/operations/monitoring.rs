@@ -201,6 +201,8 @@ async fn stock_tool_prometheus_raises_alerts_and_answers_the_dashboard() -> Resu
         wait_for_alert(name).await?;
     }
     cluster.kill_node("gateway-0")?;
+    // With its disk and its restart marker, it would not wait for the dead gateway.
+    cluster.wipe_node("gateway-1")?;
     cluster.restart_node("gateway-1")?;
     for name in [
         "FrostproofNodeDown",
