@@ -58,3 +58,4 @@ The outcome depends on which side reaches the other first. With running peers, a
 
 The Prometheus test killed one gateway of three, restarted another, and waited for the alerts of a cluster without a leader. It failed once, in a full run on an idle machine.
 Since the restart marker, such a gateway waits for its dead peer only if it stopped within about 20 ms of it, which the test happened to achieve. The test now empties that gateway's disk, so it must wait.
+The test of a restart beside a wiped gateway had the same order, although it was not seen to fail. It now stops the restarting gateway first.

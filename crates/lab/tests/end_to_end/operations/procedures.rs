@@ -158,8 +158,9 @@ async fn backup_of_a_follower_restores_the_cluster() {
 async fn restarted_gateway_waits_until_the_dead_one_is_replaced() {
     let cluster = TestCluster::start(json!([])).await;
     cluster.sign_release("group-0", 20).await.unwrap();
-    cluster.wipe_node("gateway-0").unwrap();
+    // It stops first, since its restart marker would excuse a gateway that it had seen dead.
     terminate_node(&cluster, "gateway-1").await.unwrap();
+    cluster.wipe_node("gateway-0").unwrap();
     cluster.restart_node("gateway-1").unwrap();
     wait_for_gauge(&cluster, "gateway-2", "frostproof_gateway_has_leader", 0)
         .await
