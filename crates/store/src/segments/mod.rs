@@ -10,6 +10,7 @@ mod format;
 mod maintenance;
 pub(crate) mod parts;
 mod rows;
+mod scrub;
 pub(crate) mod tables;
 
 use std::{
