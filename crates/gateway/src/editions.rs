@@ -226,6 +226,12 @@ pub fn check_successor(current: &Manifest, next: &Manifest) -> Result<()> {
     Ok(())
 }
 
+/// Whether the gateways of `manifest` are exactly the voters.
+pub(crate) fn has_exact_voters(manifest: &Manifest, voter_keys: &[PublicKey]) -> bool {
+    manifest.get_document().gateways.len() == voter_keys.len()
+        && (voter_keys.iter()).all(|key| is_listed(manifest, *key))
+}
+
 /// The files of this gateway, and of each node with a link to it. `None` means no report yet.
 ///
 /// A gateway that cannot verify the committed edition stops serving, so a proposer checks them first.
@@ -244,9 +250,8 @@ impl FileReports {
 
     /// Whether the log can take over `manifest` from the files: it lists exactly the voters, and each runs it.
     pub fn is_unanimous(&self, manifest: &Manifest, voter_keys: &[PublicKey]) -> bool {
-        manifest.get_document().gateways.len() == voter_keys.len()
-            && (voter_keys.iter())
-                .all(|key| is_listed(manifest, *key) && self.has_edition(key, manifest))
+        has_exact_voters(manifest, voter_keys)
+            && (voter_keys.iter()).all(|key| self.has_edition(key, manifest))
     }
 
     /// Fails if half or more of the edition's gateways report that they do not pin the key that has signed it.

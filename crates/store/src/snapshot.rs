@@ -26,6 +26,7 @@ const FORMAT_TAGS: [[u8; 23]; COMMAND_VERSION as usize] = [
     *b"frostproof-snapshot-v2\n",
     *b"frostproof-snapshot-v3\n",
     *b"frostproof-snapshot-v4\n",
+    *b"frostproof-snapshot-v5\n",
 ];
 const BUFFER_BYTES: usize = 256 << 10;
 

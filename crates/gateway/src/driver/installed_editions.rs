@@ -1,15 +1,18 @@
-//! Brings the editions in the gateways' files into the log: the first one, which ends a rolling
-//! upgrade, and later ones that the operator installs by hand.
+//! Raises the command version at the end of a rolling upgrade, and brings the editions in the gateways'
+//! files into the log: the first one, and later ones that the operator installs by hand.
 
 use std::{sync::Arc, time::Duration};
 
 use frostproof_api::PublicationError;
 use frostproof_distribution::GatewayFiles;
 use frostproof_protocol::PublicKey;
-use frostproof_store::{COMMAND_VERSION, Command, EDITION_COMMAND_VERSION};
+use frostproof_store::{Command, EDITION_COMMAND_VERSION};
 
 use super::edition_log::{Authority, EditionLog};
-use crate::{Edition, editions::FileReports};
+use crate::{
+    Edition,
+    editions::{FileReports, has_exact_voters},
+};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -47,30 +50,72 @@ async fn take_step(log: &EditionLog) -> Result<(), PublicationError> {
         FileReports(reports)
     };
 
-    if status.leading_term.is_some() && version < COMMAND_VERSION {
-        let is_upgraded = status.common_feature_version >= COMMAND_VERSION
-            && list_reports().is_unanimous(&running, &voter_keys);
-        // Every gateway that can connect knows the version before editions.
-        let next_version = if is_upgraded {
-            COMMAND_VERSION
-        } else {
-            EDITION_COMMAND_VERSION - 1
-        };
-        if next_version > version {
-            log.propose_command(Command::RaiseCommandVersion(next_version))
-                .await?;
-            tracing::info!(version = next_version, "raised the command version");
-        }
-    } else if status.leading_term.is_some() && log.reader.get_edition_head().is_none() {
+    let is_leading = status.leading_term.is_some();
+    let has_edition = log.reader.get_edition_head().is_some();
+    let is_settled = || match has_edition {
+        true => has_exact_voters(&running, &voter_keys),
+        false => list_reports().is_unanimous(&running, &voter_keys),
+    };
+    let next_version = is_leading
+        .then(|| select_next_version(version, status.common_feature_version, is_settled))
+        .flatten();
+
+    if is_leading && version >= EDITION_COMMAND_VERSION && !has_edition {
         let mut edition = Edition::from(running);
         edition.signatures.json =
             (log.publisher).get_signatures(edition.manifest.get_document().serial);
         log.commit_edition(edition, Authority::Files).await?;
+    } else if let Some(version) = next_version {
+        log.propose_command(Command::RaiseCommandVersion(version))
+            .await?;
+        tracing::info!(version, "raised the command version");
     } else if let Some(manifest) = &candidate
+        && (!is_leading || has_edition)
         && list_reports().is_installed(manifest, &voter_keys)
     {
         log.commit_edition(manifest.clone().into(), Authority::Files)
             .await?;
     }
     Ok(())
+}
+
+/// Returns the command version that follows `version`, if all gateways know it. `common_version` covers
+/// only the replicas, so `is_settled` must show that no gateway is joining or leaving.
+fn select_next_version(
+    version: u32,
+    common_version: u32,
+    is_settled: impl FnOnce() -> bool,
+) -> Option<u32> {
+    // Every gateway that can connect knows the version before editions.
+    let min_version = EDITION_COMMAND_VERSION - 1;
+    let next_version = version.max(min_version) + 1;
+    if common_version >= next_version && is_settled() {
+        return Some(next_version);
+    }
+    (version < min_version).then_some(min_version)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_rises_to_the_highest_that_all_gateways_know() {
+        let raise_fully = |version, common_version, is_settled| {
+            let select_next =
+                |version: &u32| select_next_version(*version, common_version, || is_settled);
+            std::iter::successors(Some(version), select_next).last()
+        };
+        for version in 1..=5 {
+            // A gateway of release 0.3.0, or one that is not connected, counts as 0.
+            for (common_version, expected) in [(0, 3), (4, 4), (5, 5)] {
+                let expected = Some(version.max(expected));
+                assert_eq!(raise_fully(version, common_version, true), expected);
+                assert_eq!(
+                    raise_fully(version, common_version, false),
+                    Some(version.max(3))
+                );
+            }
+        }
+    }
 }

@@ -21,7 +21,7 @@ const PROTOCOL_VERSION: u8 = 1;
 
 /// The requests, log entries and commands that this program knows. Those of version 3 are known to
 /// every peer. A later one is sent only to a replica that has announced its version.
-pub const FEATURE_VERSION: u32 = 4;
+pub const FEATURE_VERSION: u32 = 5;
 
 /// A request with this id gets no response.
 pub(crate) const NOTIFICATION_ID: u64 = 0;
