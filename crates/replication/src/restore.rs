@@ -44,9 +44,11 @@ fn open_log(config: &ReplicaConfig) -> std::io::Result<LogStore> {
 /// It first applies the rest of the log in `config.data_dir`, if there is one, and then the result
 /// of `create_commands`. An interrupted run leaves files that must be discarded. The new
 /// incarnation's number exceeds `reported_incarnation`, the highest of the witnesses' checkpoints.
+/// `incarnation_id` must be random.
 pub async fn restore(
     config: &ReplicaConfig,
     machine: impl StateMachine,
+    incarnation_id: u128,
     reported_incarnation: u64,
     create_commands: impl FnOnce() -> Vec<Bytes>,
 ) -> Result<(), Error> {
@@ -84,7 +86,7 @@ pub async fn restore(
     let identity = ClusterIdentity {
         cluster_id: config.cluster_id,
         replica_count: config.peers.len() as u32,
-        incarnation: rand::random(),
+        incarnation: incarnation_id,
     };
     let ballot = Ballot {
         // Signers and coordinators follow the highest term.

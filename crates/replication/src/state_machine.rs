@@ -107,7 +107,7 @@ pub struct MissingPart {
 
 /// The values of a state that never change, and are the same on every replica. Both methods may block.
 pub trait ValueStore: Send + Sync {
-    /// Returns `None` if this replica cannot supply the value.
+    /// Returns `None` only if this replica is known to lack the value, and fails if it cannot read it now.
     fn read_value(&self, key: &[u8]) -> io::Result<Option<Bytes>>;
 
     /// Replaces a damaged value durably.

@@ -21,10 +21,10 @@ use crate::{
     DiskBackend, Store, StoreReader,
     backend::Backend,
     segments::{
-        SegmentName, SegmentRecord,
+        ArchiveAccess, SegmentName, SegmentRead, SegmentRecord, check_failures,
         directory::{FileKind, SegmentDirectory},
         parts::Part,
-        run_in_parallel,
+        run_in_parallel, select_losses,
         tables::{scan_parts, scan_segment_records},
     },
     snapshot::read_segment_records,
@@ -210,7 +210,7 @@ impl BackupFile {
     }
 
     /// Replaces the state of `store`, and returns the number of segments whose data is intact neither in
-    /// the backup nor in the store's archive. Without `accepts_data_loss`, it fails at the first.
+    /// the backup nor in the store's archive. Without `accepts_data_loss`, it fails if there is one.
     /// Older segments go to the store's archive at once, so they need no room on its disk.
     pub fn restore_into(&self, store: &mut Store, accepts_data_loss: bool) -> io::Result<usize> {
         let mut sink = store.create_snapshot_sink()?;
@@ -219,7 +219,7 @@ impl BackupFile {
         let segments = (store.backend.get_segments().cloned()).expect("the store has segments");
         let first_local_number = segments.find_first_local_number(&self.records);
         let lost_count = AtomicUsize::new(0);
-        run_in_parallel(&self.records, |record| {
+        check_failures(run_in_parallel(&self.records, |record| {
             let name = record.get_name();
             // The outer error is of the store's disk, and the inner one of the backup.
             let import_file = |kind| match self.read_file(name, kind) {
@@ -238,8 +238,14 @@ impl BackupFile {
                 return Ok(());
             };
             // The object store may have a copy.
-            if segments.reindex_segment(record).is_ok() {
-                return Ok(());
+            match segments.rebuild_index(record, ArchiveAccess::Allowed) {
+                SegmentRead::Found(()) => return Ok(()),
+                SegmentRead::Lost(_) => {}
+                SegmentRead::Unavailable(cause) => {
+                    return Err(io::Error::other(format!(
+                        "segment {name}: {error}, and {cause}; restore again once that works"
+                    )));
+                }
             }
             let remedy = match import_file(FileKind::Index)? {
                 Ok(()) if accepts_data_loss => {
@@ -251,7 +257,7 @@ impl BackupFile {
             };
             let message = format!("segment {name}: {error}{remedy}");
             Err(io::Error::new(error.kind(), message))
-        })?;
+        }))?;
         store.install_snapshot(sink)?;
         Ok(lost_count.into_inner())
     }
@@ -282,16 +288,21 @@ impl BackupFile {
 }
 
 impl Store {
-    /// Verifies each segment's files. An archived one only has to exist.
-    pub fn verify_segments(&self) -> io::Result<()> {
+    /// Verifies each segment's files. An archived one only has to exist. Returns the cause of each loss,
+    /// and fails if it cannot tell.
+    pub fn verify_segments(&self) -> io::Result<Vec<io::Error>> {
         let segments = (self.backend.get_segments()).expect("the store has segments");
         let records: Vec<_> = scan_segment_records(&*self.backend, 0..u64::MAX).try_collect()?;
-        run_in_parallel(&records, |record| {
-            segments.verify_file(record, FileKind::Data, false)?;
-            (segments
-                .verify_file(record, FileKind::Index, false)
-                .map(drop))
-            .or_else(|_| segments.reindex_segment(record))
-        })
+        let verify_segment = |record: &SegmentRecord| {
+            (segments.verify_file(record, FileKind::Data, false)).into_result()?;
+            match segments.verify_file(record, FileKind::Index, false) {
+                SegmentRead::Lost(_) => segments.reindex_segment(record).into_result(),
+                read => read.into_result().map(drop),
+            }
+        };
+        Ok(select_losses(run_in_parallel(&records, verify_segment))?
+            .into_iter()
+            .map(|(_, error)| error)
+            .collect())
     }
 }

@@ -67,6 +67,7 @@ pub async fn restore_source(
     let [caller_uid, owner_uid] =
         [staging.get_path(), data_dir].map(|path| path.metadata().map(|metadata| metadata.uid()));
     check_user(caller_uid?, owner_uid?)?;
+    let incarnation_id = rand::random();
     let [state_directory, log_directory] = names.map(|name| staging.get_path().join(name));
     replica_config.data_dir = log_directory;
     let store = if source.is_dir() {
@@ -90,13 +91,17 @@ pub async fn restore_source(
         let mut store = Store::open_with_archive(&state_directory, create_archive(config)?)?;
         // Verifies the checksum of each record, and the totals.
         store.create_snapshot()?.write_to(&mut io::sink())?;
-        match store.verify_segments() {
-            Err(error) if accepts_data_loss => {
-                frostproof_node::eprintln!("Continuing although {error}")
-            }
-            result => result.context(
-                "use another gateway's directory or a backup, or pass --accept-data-loss",
-            )?,
+        let losses = (store.verify_segments()).context("cannot verify its segments")?;
+        if let Some(error) = losses.first() {
+            let summary = format!(
+                "{} segments are lost, and the first is this: {error}",
+                losses.len()
+            );
+            ensure!(
+                accepts_data_loss,
+                "use another gateway's directory or a backup, or pass --accept-data-loss: {summary}"
+            );
+            frostproof_node::eprintln!("Continuing although {summary}");
         }
         store
     } else {
@@ -150,6 +155,7 @@ pub async fn restore_source(
     frostproof_replication::restore(
         &replica_config,
         store,
+        incarnation_id,
         reported_incarnation,
         create_commands,
     )

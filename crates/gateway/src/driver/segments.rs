@@ -77,14 +77,10 @@ impl SegmentTasks {
                 .watch_status()
                 .wait_for(|status| status.is_ready()))
             .await;
-            tokio::join!(
-                self.move_indexed_requests(),
-                self.maintain_files(),
-                self.scrub_files()
-            );
+            tokio::join!(self.move_indexed_requests(), self.scrub_files());
         };
-        // The gateway may not become ready before a repair.
-        tokio::join!(run_when_ready, self.repair_files());
+        // The gateway may not become ready before a repair, or before the maintenance has freed disk space.
+        tokio::join!(run_when_ready, self.repair_files(), self.maintain_files());
     }
 
     /// The leader moves the requests of earlier releases, a few at a time.

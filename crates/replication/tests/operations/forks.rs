@@ -124,7 +124,9 @@ async fn fork_that_release_0_3_has_recorded_stays_out_until_a_restore() {
     cluster.crash_node(0).await;
     let config = &cluster.configs[0];
     let machine = TestMachine::open(get_node_directory(config));
-    restore(config, machine, 0, Vec::new).await.unwrap();
+    restore(config, machine, rand::random(), 0, Vec::new)
+        .await
+        .unwrap();
     cluster.start_node(0).await;
     cluster.wait_for_gate(0, GateState::is_open).await;
 }

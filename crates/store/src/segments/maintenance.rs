@@ -8,7 +8,7 @@ use std::{
 use itertools::Itertools;
 
 use super::{
-    Archive, SegmentName, SegmentRecord, SegmentStore, Source, directory::FileKind,
+    Archive, SegmentName, SegmentRecord, SegmentStore, Source, check_failures, directory::FileKind,
     run_in_parallel, tables::scan_segment_records,
 };
 use crate::{DiskBackend, Store, StoreReader, backend::Backend, transaction::Transaction};
@@ -168,7 +168,9 @@ impl SegmentMaintenance {
             self.backend.create_view().persist()?;
             (segments.durable_recorded_count).store(recorded_count, Ordering::Relaxed);
         }
-        let result = run_in_parallel(&records, |record| segments.archive_segment(record));
+        let result = check_failures(run_in_parallel(&records, |record| {
+            segments.archive_segment(record)
+        }));
         report.archive_error = report.archive_error.take().or(result.err());
         let moved_count = records
             .iter()

@@ -9,13 +9,14 @@ pub(crate) mod directory;
 mod format;
 mod maintenance;
 pub(crate) mod parts;
+mod read_result;
 mod rows;
 mod scrub;
 pub(crate) mod tables;
 
 use std::{
-    collections::BTreeSet,
-    fmt, io,
+    collections::{BTreeMap, BTreeSet},
+    io,
     ops::Range,
     path::Path,
     sync::{
@@ -28,22 +29,22 @@ use bytes::Bytes;
 use frostproof_protocol::Hash;
 use quick_cache::{Weighter, sync::Cache};
 
-pub(crate) use self::rows::RowLocation;
 pub use self::{
     archive::Archive,
     format::{SegmentName, SegmentRecord},
     maintenance::{MaintenanceReport, SegmentMaintenance},
+    read_result::SegmentError,
 };
 use self::{
     block_file::{BlockTable, FileSummary},
     directory::{FileKind, SegmentDirectory},
     format::{EncodedIndex, encode_segment},
 };
-use crate::{
-    backend::{DamageReporter, is_transient},
-    recent_requests::RecentRequest,
-    term_index::TermIndex,
+pub(crate) use self::{
+    read_result::{SegmentRead, select_losses},
+    rows::RowLocation,
 };
+use crate::{backend::DamageReporter, recent_requests::RecentRequest, term_index::TermIndex};
 
 const BLOCK_CACHE_BYTES: u64 = 32 << 20;
 const TYPICAL_BLOCK_BYTES: u64 = 16 << 10;
@@ -68,14 +69,6 @@ pub(crate) enum ArchiveAccess {
     /// The read fails with `WouldBlock` instead.
     Denied,
     Allowed,
-}
-
-/// The cause of an I/O error that affects one segment, and that a client may be told.
-#[derive(Debug)]
-pub struct SegmentError {
-    number: u64,
-    source: Source,
-    cause: io::Error,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -154,18 +147,21 @@ impl SegmentStore {
     }
 
     /// Returns a whole file, which is not verified.
-    pub(crate) fn export_file(&self, record: &SegmentRecord, kind: FileKind) -> io::Result<Bytes> {
+    pub(crate) fn export_file(&self, record: &SegmentRecord, kind: FileKind) -> SegmentRead<Bytes> {
         self.read_any_copy(record, kind, ArchiveAccess::Allowed, |source| {
             self.read_source(record, source, None)
         })
     }
 
-    /// Adds a segment to the term index again.
-    pub(crate) fn reindex_segment(&self, record: &SegmentRecord) -> io::Result<()> {
+    /// Adds a segment to the term index again. It is `Lost` only if both of its files are.
+    pub(crate) fn reindex_segment(&self, record: &SegmentRecord) -> SegmentRead<()> {
         let read_entries = |source| record.decode_entries(&self.read_source(record, source, None)?);
         match self.read_any_copy(record, FileKind::Index, ArchiveAccess::Denied, read_entries) {
-            Ok(entries) => self.terms.add_segment(record.number, entries),
-            Err(_) => self.rebuild_index(record, ArchiveAccess::Allowed),
+            SegmentRead::Found(entries) => {
+                SegmentRead::from_result(self.terms.add_segment(record.number, entries))
+            }
+            SegmentRead::Lost(_) => self.rebuild_index(record, ArchiveAccess::Allowed),
+            SegmentRead::Unavailable(error) => SegmentRead::Unavailable(error),
         }
     }
 
@@ -205,12 +201,12 @@ impl SegmentStore {
             })
         };
         let block = match load_block() {
-            Err(error) if kind == FileKind::Index && error.kind() == io::ErrorKind::InvalidData => {
+            SegmentRead::Lost(error) if kind == FileKind::Index => {
                 tracing::warn!(%error, "rebuilding the index file of a segment");
-                self.rebuild_index(record, access)?;
-                load_block()?
+                self.rebuild_index(record, access).into_result()?;
+                load_block().into_result()?
             }
-            result => result?,
+            read => read.into_result()?,
         };
         self.cache.insert(key, block.clone());
         Ok(block)
@@ -223,7 +219,7 @@ impl SegmentStore {
         kind: FileKind,
         access: ArchiveAccess,
         read: impl Fn(Source) -> io::Result<T>,
-    ) -> io::Result<T> {
+    ) -> SegmentRead<T> {
         let mut source = Source::Local(kind);
         let mut result = read(source);
         if result
@@ -238,7 +234,7 @@ impl SegmentStore {
                 ArchiveAccess::Denied => Err(io::ErrorKind::WouldBlock.into()),
             };
         }
-        result.map_err(|cause| self.create_error(record, source, cause))
+        SegmentRead::from_result(result.map_err(|cause| self.create_error(record, source, cause)))
     }
 
     fn read_source(
@@ -256,38 +252,35 @@ impl SegmentStore {
 
     /// The error's kind is `InvalidData` if the copy is damaged or missing, which it also notes.
     fn create_error(&self, record: &SegmentRecord, source: Source, cause: io::Error) -> io::Error {
-        use io::ErrorKind::{InvalidData, NotFound};
-        let (is_damaged, kind) = match source {
-            Source::Local(kind) => (!is_transient(&cause), kind),
-            Source::Archive => (
-                matches!(cause.kind(), InvalidData | NotFound),
-                FileKind::Data,
-            ),
-        };
-        if is_damaged {
-            self.lock_damaged_files().insert((record.number, kind));
-        }
-        let error_kind = if is_damaged {
-            InvalidData
-        } else {
-            cause.kind()
-        };
         let number = record.number;
-        io::Error::new(
-            error_kind,
-            SegmentError {
-                number,
-                source,
-                cause,
-            },
-        )
+        let error = SegmentError {
+            number,
+            source,
+            cause,
+        };
+        if !error.is_loss() {
+            return io::Error::new(error.cause.kind(), error);
+        }
+        let kind = match source {
+            Source::Local(kind) => kind,
+            Source::Archive => FileKind::Data,
+        };
+        self.lock_damaged_files().insert((number, kind));
+        io::Error::new(io::ErrorKind::InvalidData, error)
     }
 
-    fn rebuild_index(&self, record: &SegmentRecord, access: ArchiveAccess) -> io::Result<()> {
+    /// Derives the index file from the data file.
+    pub(crate) fn rebuild_index(
+        &self,
+        record: &SegmentRecord,
+        access: ArchiveAccess,
+    ) -> SegmentRead<()> {
         let index = self.read_any_copy(record, FileKind::Data, access, |source| {
             record.derive_index(&self.read_source(record, source, None)?)
-        })?;
-        self.write_index(record, index)
+        });
+        SegmentRead::from_result(
+            (index.into_result()).and_then(|index| self.write_index(record, index)),
+        )
     }
 
     fn write_index(&self, record: &SegmentRecord, index: EncodedIndex) -> io::Result<()> {
@@ -325,47 +318,42 @@ impl SegmentRecord {
     }
 }
 
-impl SegmentError {
-    /// Returns a description without paths or the object store's address.
-    pub fn describe_for_client(&self) -> String {
-        use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-        let state = match self.cause.kind() {
-            NotFound => "is missing",
-            InvalidData | UnexpectedEof => "is damaged",
-            _ => "cannot be read now",
-        };
-        let location = match self.source {
-            Source::Local(_) => "on this gateway's disk",
-            Source::Archive => "in the object store",
-        };
-        format!("segment {} {location} {state}", self.number)
-    }
-}
-
-impl fmt::Display for SegmentError {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}: {}", self.describe_for_client(), self.cause)
-    }
-}
-
-impl std::error::Error for SegmentError {}
-
-/// Calls `work` for each of `items` on a few threads, and stops at the first error.
-pub(crate) fn run_in_parallel<T: Sync>(
+/// Calls `work` for each of `items` on a few threads. Returns the failures in the order of `items`: none
+/// keeps another item from its turn.
+#[must_use]
+pub(crate) fn run_in_parallel<T: Sync, E: Send>(
     items: &[T],
-    work: impl Fn(&T) -> io::Result<()> + Sync,
-) -> io::Result<()> {
+    work: impl Fn(&T) -> Result<(), E> + Sync,
+) -> Vec<(&T, E)> {
     const THREAD_COUNT: usize = 4;
-    let next_index = AtomicUsize::new(0);
+    let (next_index, failures) = (AtomicUsize::new(0), Mutex::new(BTreeMap::new()));
     let take_items = || {
-        let mut taken =
-            std::iter::from_fn(|| items.get(next_index.fetch_add(1, Ordering::Relaxed)));
-        (taken.try_for_each(&work))
-            .inspect_err(|_| next_index.store(items.len(), Ordering::Relaxed))
+        let indexes = std::iter::repeat_with(|| next_index.fetch_add(1, Ordering::Relaxed));
+        for (index, item) in indexes.map_while(|index| Some((index, items.get(index)?))) {
+            if let Err(error) = work(item) {
+                (failures.lock().expect("lock is not poisoned")).insert(index, (item, error));
+            }
+        }
     };
     std::thread::scope(|scope| {
-        let threads =
-            Vec::from_iter((0..THREAD_COUNT.min(items.len())).map(|_| scope.spawn(take_items)));
-        (threads.into_iter()).try_for_each(|thread| thread.join().expect("the work does not panic"))
-    })
+        for _ in 1..THREAD_COUNT.min(items.len()) {
+            // The calling thread takes the items of one that cannot be created.
+            drop(std::thread::Builder::new().spawn_scoped(scope, take_items));
+        }
+        take_items();
+    });
+    Vec::from_iter((failures.into_inner().expect("lock is not poisoned")).into_values())
+}
+
+/// Fails with the first of `failures`, and their count.
+pub(crate) fn check_failures<T>(failures: Vec<(T, io::Error)>) -> io::Result<()> {
+    let failure_count = failures.len();
+    match failures.into_iter().next() {
+        None => Ok(()),
+        Some((_, error)) if failure_count == 1 => Err(error),
+        Some((_, error)) => Err(io::Error::new(
+            error.kind(),
+            format!("{error} (the first of {failure_count} segments that failed)"),
+        )),
+    }
 }

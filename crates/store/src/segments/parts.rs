@@ -6,7 +6,7 @@ use bytes::Bytes;
 use frostproof_replication::MissingPart;
 use itertools::Itertools;
 
-use super::{SegmentRecord, SegmentStore, directory::FileKind};
+use super::{SegmentRead, SegmentRecord, SegmentStore, directory::FileKind};
 use crate::keys::{Table, parse_sequence};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -91,7 +91,8 @@ impl SegmentStore {
         Ok(missing.into_iter().map(describe_part).collect())
     }
 
-    /// Returns `None` if this gateway cannot supply the file.
+    /// Returns `None` only if the file is lost, or is not local and `part` asks for a local one. The caller
+    /// may then do without it.
     pub(crate) fn export_part(
         &self,
         record: &SegmentRecord,
@@ -100,8 +101,10 @@ impl SegmentStore {
         if part == Part::LocalData && !self.directory.has_file(record.get_name(), FileKind::Data)? {
             return Ok(None);
         }
-        Ok((self.export_file(record, part.get_kind()))
-            .inspect_err(|error| tracing::error!(%error, "cannot supply a segment"))
-            .ok())
+        let read = self.export_file(record, part.get_kind());
+        if let SegmentRead::Lost(error) = &read {
+            tracing::error!(%error, "cannot supply a segment");
+        }
+        read.into_option()
     }
 }

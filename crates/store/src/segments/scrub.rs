@@ -5,8 +5,8 @@ use std::io;
 use bytes::Bytes;
 
 use super::{
-    ArchiveAccess, SegmentMaintenance, SegmentRecord, SegmentStore, Source, directory::FileKind,
-    parts::Part, tables::scan_segment_records,
+    ArchiveAccess, SegmentMaintenance, SegmentRead, SegmentRecord, SegmentStore, Source,
+    directory::FileKind, parts::Part, tables::scan_segment_records,
 };
 use crate::{term_index::RunCursor, transaction::Transaction};
 
@@ -44,8 +44,10 @@ impl SegmentMaintenance {
             cursor.next_number = record.as_ref().map(|record| record.number + 1);
             if let Some(record) = record {
                 // `verify_file` notes the damage, and an outage of the object store is no finding.
-                let verify_file =
-                    |kind| self.segments.verify_file(&record, kind, false).unwrap_or(0);
+                let verify_file = |kind| match self.segments.verify_file(&record, kind, false) {
+                    SegmentRead::Found(size_bytes) => size_bytes,
+                    SegmentRead::Lost(_) | SegmentRead::Unavailable(_) => 0,
+                };
                 let size_bytes = verify_file(FileKind::Data) + verify_file(FileKind::Index);
                 return Ok(Some(size_bytes.max(MIN_STEP_BYTES)));
             }
@@ -57,7 +59,7 @@ impl SegmentMaintenance {
         if let Some(run) = damaged_run {
             for numbers in run.get_segment_numbers() {
                 for record in scan_segment_records(&*self.backend, numbers.clone()) {
-                    self.segments.reindex_segment(&record?)?;
+                    self.segments.reindex_segment(&record?).into_result()?;
                 }
             }
             self.segments.terms.remove_run(run)?;
@@ -73,11 +75,14 @@ impl SegmentMaintenance {
         for (number, kind) in damaged_files {
             let record = Transaction::new(&*self.backend).read_segment_record(number)?;
             let is_intact = record.is_none_or(|record| {
-                segments.verify_file(&record, kind, true).is_ok()
-                    || kind == FileKind::Index
-                        && segments
-                            .rebuild_index(&record, ArchiveAccess::Allowed)
-                            .is_ok()
+                matches!(
+                    segments.verify_file(&record, kind, true),
+                    SegmentRead::Found(_)
+                ) || kind == FileKind::Index
+                    && matches!(
+                        segments.rebuild_index(&record, ArchiveAccess::Allowed),
+                        SegmentRead::Found(())
+                    )
             });
             match (is_intact, kind) {
                 (true, _) => drop(segments.lock_damaged_files().remove(&(number, kind))),
@@ -96,7 +101,7 @@ impl SegmentStore {
         record: &SegmentRecord,
         kind: FileKind,
         reads_object: bool,
-    ) -> io::Result<u64> {
+    ) -> SegmentRead<u64> {
         self.read_any_copy(record, kind, ArchiveAccess::Allowed, |source| {
             match &self.archive {
                 Some(archive) if source == Source::Archive && !reads_object => {

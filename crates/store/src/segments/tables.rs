@@ -1,11 +1,13 @@
 //! The segments in the replicated state.
 
-use std::{io, ops::Range, sync::Mutex};
+use std::{io, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 
-use super::{ArchiveAccess, RowLocation, SegmentRecord, SegmentStore};
+use super::{
+    ArchiveAccess, RowLocation, SegmentRecord, SegmentStore, run_in_parallel, select_losses,
+};
 use crate::{
     Totals,
     backend::{Backend, Order, create_corruption_error},
@@ -204,7 +206,7 @@ pub(crate) fn complete_term_index(
     };
     let state = Transaction::new(backend).read_segment_state()?;
     let recorded_count = state.map_or(0, |state| state.closed_numbers.start);
-    let failures = Mutex::new(Vec::new());
+    let mut failures = Vec::new();
     for gap in segments.terms.list_gaps(recorded_count, pruned_count)? {
         let records: Vec<_> = scan_segment_records(backend, gap).try_collect()?;
         if !records.is_empty() {
@@ -213,14 +215,12 @@ pub(crate) fn complete_term_index(
                 "rebuilding a part of the term index"
             );
         }
-        super::run_in_parallel(&records, |record| match segments.reindex_segment(record) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                let failure = (record.number, create_corruption_error(error));
-                failures.lock().expect("lock is not poisoned").push(failure);
-                Ok(())
-            }
-            result => result,
-        })?;
+        let reindex_segment = |record: &_| segments.reindex_segment(record).into_result();
+        let losses = select_losses(run_in_parallel(&records, reindex_segment))?;
+        failures.extend(
+            (losses.into_iter())
+                .map(|(record, error)| (record.number, create_corruption_error(error))),
+        );
     }
-    Ok(failures.into_inner().expect("lock is not poisoned"))
+    Ok(failures)
 }

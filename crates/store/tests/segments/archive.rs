@@ -291,3 +291,34 @@ fn segment_is_archived_only_once_its_record_is_durable() {
     assert!(SegmentMaintenance::new(&store).run_pass().is_err());
     assert_eq!(list_objects(&objects), []);
 }
+
+#[test]
+fn outage_is_no_loss_for_a_peer_or_a_restore() {
+    let (workload, root) = (Workload::with_segments(70), tempfile::tempdir().unwrap());
+    let [mounted, unmounted, backup] =
+        ["mounted", "unmounted", "backup"].map(|name| root.path().join(name));
+    fs::create_dir(&mounted).unwrap();
+    let objects = Arc::new(LocalFileSystem::new_with_prefix(&mounted).unwrap());
+    let open_archive =
+        || Some((Archive::new(objects.clone(), 0).unwrap()).require_directory(mounted.clone()));
+    let (_directory, mut store) = workload.create_store(open_archive());
+    assert_eq!(run_maintenance(&store).archived_count, 2);
+    write_backup(&mut store, &backup, true);
+    for path in list_files(&root.path().join("segments"), "data") {
+        fs::remove_file(path).unwrap();
+    }
+    let key = list_records(&mut store)[0].build_data_key();
+
+    fs::rename(&mounted, &unmounted).unwrap();
+    let error = Scrubber::new(&store).read_value(&key).unwrap_err();
+    assert!(error.to_string().contains("cannot be read now"), "{error}");
+    let error = restore_backup(&backup, open_archive()).err().unwrap();
+    assert!(!error.to_string().contains("--accept-data-loss"), "{error}");
+    assert!(store.verify_segments().is_err());
+
+    fs::rename(&unmounted, &mounted).unwrap();
+    restore_backup(&backup, open_archive()).unwrap();
+    fs::remove_dir_all(mounted.join(format!("{INCARNATION:032x}"))).unwrap();
+    assert_eq!(Scrubber::new(&store).read_value(&key).unwrap(), None);
+    assert_eq!(store.verify_segments().unwrap().len(), 2);
+}
