@@ -1,12 +1,14 @@
 //! Verifies the files of the segments and of the term index, and repairs what needs no peer.
 
-use std::io;
+use std::{io, ops::Range};
 
 use bytes::Bytes;
+use itertools::Itertools;
 
 use super::{
     ArchiveAccess, SegmentMaintenance, SegmentRead, SegmentRecord, SegmentStore, Source,
-    directory::FileKind, parts::Part, tables::scan_segment_records,
+    check_failures, directory::FileKind, parts::Part, run_in_parallel,
+    tables::scan_segment_records,
 };
 use crate::{term_index::RunCursor, transaction::Transaction};
 
@@ -17,6 +19,8 @@ const MIN_STEP_BYTES: u64 = 256 << 10;
 pub struct ScrubCursor {
     next_number: Option<u64>,
     runs: Option<RunCursor>,
+    /// Of a run that could not be rebuilt. It ends the pass only after the other runs.
+    rebuild_error: Option<io::Error>,
 }
 
 impl SegmentMaintenance {
@@ -31,6 +35,7 @@ impl SegmentMaintenance {
         Ok(ScrubCursor {
             next_number: Some(rand::random_range(0..end_number.max(1))),
             runs: None,
+            rebuild_error: None,
         })
     }
 
@@ -54,17 +59,27 @@ impl SegmentMaintenance {
         }
         let runs = (cursor.runs).get_or_insert_with(|| self.segments.terms.create_cursor());
         let Some(damaged_run) = runs.verify_next_part(MIN_STEP_BYTES)? else {
-            return Ok(None);
+            return cursor.rebuild_error.take().map_or(Ok(None), Err);
         };
         if let Some(run) = damaged_run {
-            for numbers in run.get_segment_numbers() {
-                for record in scan_segment_records(&*self.backend, numbers.clone()) {
-                    self.segments.reindex_segment(&record?).into_result()?;
-                }
-            }
-            self.segments.terms.remove_run(run)?;
+            let result =
+                (self.segments.terms).rebuild_run(run, self.read_recorded_count()?, |numbers| {
+                    self.reindex_segments(numbers)
+                });
+            cursor.rebuild_error = cursor.rebuild_error.take().or(result.err());
         }
         Ok(Some(MIN_STEP_BYTES))
+    }
+
+    /// Adds no run while an index file is lost, so that repeated passes do not grow the term index.
+    fn reindex_segments(&self, numbers: &[Range<u64>]) -> io::Result<()> {
+        let records: Vec<_> = (numbers.iter())
+            .flat_map(|numbers| scan_segment_records(&*self.backend, numbers.clone()))
+            .try_collect()?;
+        check_failures(run_in_parallel(&records, |record| {
+            self.segments.ensure_index_file(record).into_result()
+        }))?;
+        (records.iter()).try_for_each(|record| self.segments.reindex_segment(record).into_result())
     }
 
     /// Repairs what needs no peer. Returns the keys of the other damaged files, for
@@ -74,15 +89,12 @@ impl SegmentMaintenance {
         let damaged_files = segments.lock_damaged_files().clone();
         for (number, kind) in damaged_files {
             let record = Transaction::new(&*self.backend).read_segment_record(number)?;
-            let is_intact = record.is_none_or(|record| {
-                matches!(
-                    segments.verify_file(&record, kind, true),
-                    SegmentRead::Found(_)
-                ) || kind == FileKind::Index
-                    && matches!(
-                        segments.rebuild_index(&record, ArchiveAccess::Allowed),
-                        SegmentRead::Found(())
-                    )
+            let is_intact = record.is_none_or(|record| match kind {
+                FileKind::Data => segments
+                    .verify_file(&record, kind, true)
+                    .into_result()
+                    .is_ok(),
+                FileKind::Index => segments.ensure_index_file(&record).into_result().is_ok(),
             });
             match (is_intact, kind) {
                 (true, _) => drop(segments.lock_damaged_files().remove(&(number, kind))),
@@ -95,6 +107,15 @@ impl SegmentMaintenance {
 }
 
 impl SegmentStore {
+    /// Verifies the index file, and derives a damaged or missing one from the data file.
+    pub(crate) fn ensure_index_file(&self, record: &SegmentRecord) -> SegmentRead<()> {
+        match self.verify_file(record, FileKind::Index, false) {
+            SegmentRead::Found(_) => SegmentRead::Found(()),
+            SegmentRead::Lost(_) => self.rebuild_index(record, ArchiveAccess::Allowed),
+            SegmentRead::Unavailable(error) => SegmentRead::Unavailable(error),
+        }
+    }
+
     /// Returns the bytes that it has read. Without `reads_object`, an object only has to exist.
     pub(crate) fn verify_file(
         &self,

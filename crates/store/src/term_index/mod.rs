@@ -87,7 +87,10 @@ pub(crate) struct RunCursor {
 }
 
 /// A run that fails a checksum, and still answers for its intact parts.
-pub(crate) struct DamagedRun(Arc<Run>);
+pub(crate) struct DamagedRun {
+    run: Arc<Run>,
+    error: io::Error,
+}
 
 impl Term {
     /// Ids are random or hashes, so they are not hashed again, and a prefix selects a range of terms.
@@ -257,9 +260,22 @@ impl TermIndex {
         }
     }
 
-    /// Removes a run whose segments were added again.
-    pub(crate) fn remove_run(&self, run: DamagedRun) -> io::Result<()> {
-        self.0.replace_runs(&[run.0], None)
+    /// Removes `run` once `reindex_segments` has added its segments again, which it must do for each
+    /// number that has a record. A segment from `recorded_count` on has no record to read it by, and gets
+    /// none of its entries back when it is recorded. So damage to its run stops the gateway, as in a look-up.
+    pub(crate) fn rebuild_run(
+        &self,
+        DamagedRun { run, error }: DamagedRun,
+        recorded_count: u64,
+        reindex_segments: impl FnOnce(&[Range<u64>]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let numbers = &run.get_contents().segment_numbers;
+        if numbers.iter().any(|numbers| numbers.end > recorded_count) {
+            return self.0.check_read(&run, Err(error));
+        }
+        tracing::warn!(%error, "rebuilding a damaged run of the term index");
+        reindex_segments(numbers)?;
+        self.0.replace_runs(&[run], None)
     }
 
     fn scan_run(
@@ -303,17 +319,10 @@ impl RunCursor {
                 Ok(Some(None))
             }
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                tracing::warn!(%error, "rebuilding a damaged run of the term index");
-                Ok(Some(Some(DamagedRun(run))))
+                Ok(Some(Some(DamagedRun { run, error })))
             }
             result => result.map(|_| Some(None)),
         }
-    }
-}
-
-impl DamagedRun {
-    pub(crate) fn get_segment_numbers(&self) -> &[Range<u64>] {
-        &self.0.get_contents().segment_numbers
     }
 }
 

@@ -17,10 +17,8 @@ fn list_damaged_versions(content: &[u8]) -> Vec<Option<Vec<u8>>> {
 
 /// Returns the keys that need a peer.
 fn scrub_store(store: &Store) -> Vec<bytes::Bytes> {
-    let maintenance = SegmentMaintenance::new(store);
-    let mut cursor = maintenance.start_scrub(false).unwrap();
-    while maintenance.scrub_next(&mut cursor).unwrap().is_some() {}
-    maintenance.list_damaged_keys().unwrap()
+    run_scrub(store).unwrap();
+    SegmentMaintenance::new(store).list_damaged_keys().unwrap()
 }
 
 /// A store whose one segment is recorded and has no closed successor, so that a start is quick.
@@ -179,5 +177,73 @@ fn damaged_recent_requests_are_hidden_until_a_peer_that_has_recorded_them_suppli
             .unwrap();
     }
     workload.catch_up(&mut store, 10, INCARNATION);
+    workload.compare_with(&store).unwrap();
+}
+
+/// Returns the path of the store's only run.
+fn damage_run(directory: &Path) -> std::path::PathBuf {
+    let paths = Vec::from_iter(list_files(&directory.join("terms"), "run"));
+    assert_eq!(paths.len(), 1);
+    let file = fs::File::options().write(true).open(&paths[0]).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, b"damage", 0).unwrap();
+    paths[0].clone()
+}
+
+fn run_scrub(store: &Store) -> io::Result<()> {
+    let maintenance = SegmentMaintenance::new(store);
+    let mut cursor = maintenance.start_scrub(false)?;
+    while maintenance.scrub_next(&mut cursor)?.is_some() {}
+    Ok(())
+}
+
+fn wait_until(condition: impl Fn() -> bool) {
+    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(120);
+    while !condition() {
+        assert!(std::time::Instant::now() < deadline, "timed out");
+        std::thread::sleep(std::time::Duration::from_millis(5));
+    }
+}
+
+#[tokio::test]
+async fn damaged_run_of_a_closed_segment_stops_the_store_and_loses_no_id() {
+    let mut workload = Workload::with_segments(20);
+    let (directory, mut store) = workload.create_store(None);
+    wait_until(|| list_files(&directory.path().join("segments"), "index").len() == 1);
+    assert!(list_records(&mut store).is_empty());
+    damage_run(directory.path());
+    let result = run_scrub(&store);
+
+    // The store still applies commands until its process has exited.
+    for _ in 0..40 {
+        workload.accept_request(LARGE_PAYLOAD_BYTES);
+        workload.finish_request();
+    }
+    (0..40).for_each(|_| workload.repeat_request());
+    workload.catch_up(&mut store, 1, INCARNATION);
+    assert!(!list_records(&mut store).is_empty());
+    let error = result.unwrap_err();
+    assert_eq!(store.wait_for_damage().await.to_string(), error.to_string());
+    let store = reopen_store(store, directory.path());
+    run_scrub(&store).unwrap();
+    workload.compare_with(&store).unwrap();
+}
+
+#[test]
+fn damaged_run_of_a_lost_segment_stays_until_that_is_repaired() {
+    let (workload, peer_directory) = create_small_store();
+    let directory = write_files(&read_files(peer_directory.path()));
+    fs::remove_dir_all(directory.path().join("segments")).unwrap();
+    let path = damage_run(directory.path());
+    let store = Store::open(directory.path()).unwrap();
+    assert!(run_scrub(&store).is_err() && path.exists());
+    let id = &workload.requests[1].header.id;
+    assert!(store.get_reader().get_request(id).is_err());
+
+    let peer = Scrubber::new(&Store::open(peer_directory.path()).unwrap());
+    for key in SegmentMaintenance::new(&store).list_damaged_keys().unwrap() {
+        let value = peer.read_value(&key).unwrap().unwrap();
+        Scrubber::new(&store).repair_value(&key, value).unwrap();
+    }
+    assert!(scrub_store(&store).is_empty() && !path.exists());
     workload.compare_with(&store).unwrap();
 }
