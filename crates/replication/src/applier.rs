@@ -109,6 +109,7 @@ trait DynStateMachine: Send {
         commands: &[Bytes],
         position: AppliedPosition,
     ) -> io::Result<Vec<Bytes>>;
+    fn get_required_version(&self) -> u32;
     fn is_history_enabled(&self) -> bool;
     fn load_history(&self) -> io::Result<History>;
     fn store_history(&mut self, history: &History) -> io::Result<()>;
@@ -132,6 +133,10 @@ impl<S: StateMachine> DynStateMachine for S {
         position: AppliedPosition,
     ) -> io::Result<Vec<Bytes>> {
         self.apply(commands, position)
+    }
+
+    fn get_required_version(&self) -> u32 {
+        self.get_min_feature_version()
     }
 
     fn is_history_enabled(&self) -> bool {
@@ -268,6 +273,16 @@ impl Applier {
         view.persist()?;
         self.record_persisted_state(&state);
         Ok(Some(state))
+    }
+
+    /// Returns whether programs below `feature_version` refuse the state, and if so, fsyncs it.
+    pub async fn persist_if_version_required(&self, feature_version: u32) -> io::Result<bool> {
+        let applier = self.clone();
+        run_blocking(move || {
+            let is_required = applier.0.machine.lock().get_required_version() >= feature_version;
+            Ok(is_required && applier.persist_state()?.is_some())
+        })
+        .await
     }
 
     fn record_persisted_state(&self, state: &AppliedState) {

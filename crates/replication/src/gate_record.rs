@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -22,6 +23,9 @@ pub(crate) const GATE_FILE_NAME: &str = "gate";
 pub(crate) const KEY_FILE_NAME: &str = "key";
 pub(crate) const STOLEN_KEYS_FILE_NAME: &str = "stolen-keys";
 const FORK_FILE_NAME: &str = "fork";
+/// Release 0.3.0 reads it before the log, and stops if it cannot decode it. No later release reads it.
+const RELEASE_0_3_FILE_NAME: &str = "removed-learners";
+const RELEASE_0_3_REFUSAL: &[u8] = b"The log has term ids, which release 0.3.0 cannot read.\n";
 /// Holds the next value until its rename. It is preallocated, so that a full disk can store a fence.
 pub(crate) const SPARE_FILE_NAME: &str = "spare";
 const SPARE_BYTES: usize = 4096;
@@ -74,6 +78,7 @@ pub(crate) struct GateRecord {
     /// A restore keeps them.
     theft_proofs: Mutex<Vec<TheftProof>>,
     fork_record: Option<ForkRecord>,
+    is_release_0_3_excluded: AtomicBool,
     /// The first error that stops the replica.
     failure: SetOnce<String>,
 }
@@ -93,6 +98,7 @@ impl GateRecord {
                 read_value(&directory.join(STOLEN_KEYS_FILE_NAME))?.unwrap_or_default(),
             ),
             fork_record: read_value(&directory.join(FORK_FILE_NAME))?,
+            is_release_0_3_excluded: AtomicBool::new(false),
             failure: SetOnce::new(),
         })
     }
@@ -168,6 +174,21 @@ impl GateRecord {
         self.fork_record.as_ref()
     }
 
+    /// Blocks until release 0.3.0 refuses this directory, even after a power loss.
+    pub fn exclude_release_0_3(&self) -> io::Result<()> {
+        if !self.is_release_0_3_excluded.load(Ordering::Relaxed) {
+            match fs::read(self.directory.join(RELEASE_0_3_FILE_NAME)) {
+                // The process that renamed the file may have died before its sync.
+                Ok(bytes) if bytes == RELEASE_0_3_REFUSAL => {
+                    File::open(&self.directory)?.sync_all()?
+                }
+                _ => self.replace_file(RELEASE_0_3_FILE_NAME, RELEASE_0_3_REFUSAL)?,
+            }
+            self.is_release_0_3_excluded.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
     /// Nothing but probes passes between this replica and a fenced one. A fence applies only within
     /// its incarnation, or to all if `incarnation` is not known.
     pub fn is_fenced(&self, key: &PublicKey, incarnation: Option<u128>) -> bool {
@@ -203,15 +224,19 @@ impl GateRecord {
         error
     }
 
-    /// An error after the rename stops the replica, whose next start may read a value that it lacks now.
     fn write_value(&self, file_name: &str, value: &impl BorshSerialize) -> io::Result<()> {
         let mut bytes = borsh::to_vec(&(FORMAT_VERSION, value))?;
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+        self.replace_file(file_name, &bytes)
+    }
+
+    /// An error after the rename stops the replica, whose next start may read a value that it lacks now.
+    fn replace_file(&self, file_name: &str, bytes: &[u8]) -> io::Result<()> {
         // Opened first, so that a lack of file descriptors changes nothing.
         let directory = File::open(&self.directory)?;
         let _spare = self.spare.lock();
         let mut file = open_spare(&self.directory)?;
-        file.write_all(&bytes)?;
+        file.write_all(bytes)?;
         file.set_len(bytes.len() as u64)?;
         file.sync_all()?;
         match fs::rename(

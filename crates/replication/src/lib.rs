@@ -65,6 +65,8 @@ mod storage;
 mod storage_contract_tests;
 mod tasks;
 mod types;
+#[cfg(test)]
+mod upgrade_tests;
 mod witnesses;
 
 pub use config::{Header, HeaderVerifier, Peer, ReplicaConfig, ReplicaSettings};

@@ -33,6 +33,12 @@ pub trait StateMachine: Send + 'static {
     /// than once, so commands must be idempotent.
     fn apply(&mut self, commands: &[Bytes], position: AppliedPosition) -> io::Result<Vec<Bytes>>;
 
+    /// Returns the lowest feature version of a program that opens the current state. The default
+    /// is for a state that no earlier release has written.
+    fn get_min_feature_version(&self) -> u32 {
+        crate::FEATURE_VERSION
+    }
+
     /// Returns whether every replica knows feature version 4, so that terms can get ids. A state that
     /// never returns true needs neither of the next two methods.
     fn can_store_history(&self) -> bool {

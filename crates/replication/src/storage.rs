@@ -192,6 +192,7 @@ impl Storage {
             result => result?,
         };
         log.retain_directory_lock(lock);
+        log.set_gate_record(gate.clone());
         let applier = Applier::open(machine)?;
         log.set_applied_state(applier.watch_applied_state());
         Ok(Self {

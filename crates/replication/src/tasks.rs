@@ -172,6 +172,6 @@ async fn run_raft(node: &Node) -> Result<(), Error> {
     tokio::select! {
         error = failover.run() => Err(error),
         never = begin_terms(raft, &node.storage.applier, node.status.subscribe(), node.config.witnesses.as_deref()) => match never {},
-        never = open_gate => match never {},
+        error = open_gate => Err(error.into()),
     }
 }

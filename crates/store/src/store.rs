@@ -152,6 +152,11 @@ impl<B: Backend> Store<B> {
         let has_feed_event = transaction.is_changed(&Table::EventCount.get_prefix());
         transaction.commit()?;
         self.position = Some(position);
+        // Whoever reads the raised version may write what an earlier release would misread, and only
+        // the stored version makes that release refuse the data directory.
+        if command_version > self.reader.get_command_version() {
+            self.backend.persist()?;
+        }
 
         // After the commit: a request that has left the working set must be readable from the backend.
         let mut working_set = self.reader.lock();
@@ -297,6 +302,10 @@ impl StateMachine for Store<DiskBackend> {
             )
         };
         Ok(counts.into_iter().map(take_responses).collect())
+    }
+
+    fn get_min_feature_version(&self) -> u32 {
+        self.reader.get_command_version()
     }
 
     fn can_store_history(&self) -> bool {

@@ -62,3 +62,19 @@ fn only_a_tick_needs_no_witness() {
         &Command::RaiseCommandVersion(4).encode()
     ));
 }
+
+/// Each earlier release decides by the stored version whether it may open the data directory.
+#[test]
+fn raise_is_visible_only_once_it_is_durable() {
+    for version in 2..=COMMAND_VERSION {
+        let directory = tempfile::tempdir().unwrap();
+        let mut store = Store::open(directory.path()).unwrap();
+        raise_version(&mut store, 0, version - 1).unwrap();
+        // Without this directory, a sync of the index fails.
+        let tables = "generation-0/index/keyspaces/1/tables";
+        std::fs::remove_dir_all(directory.path().join(tables)).unwrap();
+        raise_version(&mut store, 1, version - 1).unwrap();
+        assert!(raise_version(&mut store, 2, version).is_err(), "{version}");
+        assert_eq!(store.get_reader().get_command_version(), version - 1);
+    }
+}

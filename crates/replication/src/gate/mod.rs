@@ -27,7 +27,7 @@ mod new_entry;
 mod plan;
 mod sweep;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::io;
 use std::sync::Arc;

@@ -32,11 +32,11 @@ use crate::storage_contract_tests::PositionMachine;
 use crate::types::{Ballot, ClusterIdentity, CommandBatch, Entry, LogId, Payload, Vote};
 use crate::{GateState, Peer, Replica, ReplicaConfig, ReplicaSettings, Status, initialize};
 
-fn build_key(node_index: u32) -> SigningKey {
+pub(crate) fn build_key(node_index: u32) -> SigningKey {
     SigningKey::from_bytes(&[node_index as u8; 32])
 }
 
-fn build_peer(node_index: u32, address: String) -> Peer {
+pub(crate) fn build_peer(node_index: u32, address: String) -> Peer {
     Peer {
         name: node_index.to_string(),
         address,
@@ -120,7 +120,7 @@ async fn spawn_scripted_peer(node_index: u32, script: &'static [(u128, u64)]) ->
 }
 
 /// Configures replica 0, which lists `other_peers` after itself.
-fn build_config(directory: &TempDir, other_peers: &[Peer]) -> ReplicaConfig {
+pub(crate) fn build_config(directory: &TempDir, other_peers: &[Peer]) -> ReplicaConfig {
     ReplicaConfig {
         data_dir: directory.path().to_owned(),
         node_index: 0,
@@ -149,7 +149,7 @@ async fn start_replica(directory: &TempDir, other_peers: &[Peer]) -> Replica {
 }
 
 /// Creates the directory of a replica of three whose membership has no keys, as in feature version 1.
-fn create_directory_without_member_keys() -> TempDir {
+pub(crate) fn create_directory_without_member_keys() -> TempDir {
     let directory = TempDir::new().unwrap();
     let log = LogStore::open(&directory.path().join("log"), 16 << 10).unwrap();
     let ballot = Ballot {

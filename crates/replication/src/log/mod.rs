@@ -29,6 +29,7 @@ use self::writer::Writer;
 use crate::applier::AppliedState;
 use crate::blocking::run_blocking;
 use crate::gate::{LogPosition, Marker};
+use crate::gate_record::GateRecord;
 use crate::stall_timer::StallTimer;
 use crate::storage::DirectoryLock;
 use crate::types::Entry;
@@ -61,6 +62,7 @@ struct SharedLog {
     /// Holds the membership once its entry is purged.
     applied: OnceLock<watch::Receiver<Option<AppliedState>>>,
     marker: OnceLock<Arc<Marker>>,
+    gate: OnceLock<Arc<GateRecord>>,
 }
 
 #[derive(Clone)]
@@ -83,6 +85,7 @@ impl LogStore {
             directory_lock: Mutex::default(),
             applied: OnceLock::new(),
             marker: OnceLock::new(),
+            gate: OnceLock::new(),
             pool: SegmentPool::new(
                 directory.to_owned(),
                 segment_bytes,
@@ -100,6 +103,11 @@ impl LogStore {
     /// Call it once, before the first write of a running replica.
     pub fn set_applied_state(&self, applied: watch::Receiver<Option<AppliedState>>) {
         assert!(self.0.applied.set(applied).is_ok());
+    }
+
+    /// Call it once, before the first write of a term id.
+    pub fn set_gate_record(&self, gate: Arc<GateRecord>) {
+        assert!(self.0.gate.set(gate).is_ok());
     }
 
     /// Each later write updates `marker` before it completes.
@@ -238,11 +246,24 @@ impl SharedLog {
         (retained.or_else(get_applied)).is_some_and(|membership| membership.has_one_voter())
     }
 
+    /// Release 0.3.0 takes a term id for damage, and discards the log. The stored command version does
+    /// not prevent that, since a follower can store a term id before it applies the raise.
+    fn exclude_earlier_releases(&self, records: &[Record]) -> io::Result<()> {
+        let has_term_id = records.iter().any(
+            |record| matches!(record, Record::Entry(entry) if entry.payload.get_begin_term().is_some()),
+        );
+        match self.gate.get() {
+            Some(gate) if has_term_id => gate.exclude_release_0_3(),
+            _ => Ok(()),
+        }
+    }
+
     /// `position` is that of the log after `records`.
     fn persist_records(&self, records: &[Record], position: LogPosition) -> Result<(), String> {
         let mut writer = self.writer.lock();
         let open_writer = writer.as_mut().map_err(|message| message.clone())?;
-        let result = (open_writer.write_records(records, &self.pool)).and_then(|locations| {
+        let result = self.exclude_earlier_releases(records).and_then(|()| {
+            let locations = open_writer.write_records(records, &self.pool)?;
             // With several voters, the boot gate copies a dropped write from a peer.
             if self.has_one_voter() {
                 open_writer.record_durable_end()?;

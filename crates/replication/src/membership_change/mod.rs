@@ -7,7 +7,7 @@ mod preparation;
 mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
-use std::convert::Infallible;
+use std::io;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
@@ -28,6 +28,8 @@ use crate::status::StatusPublisher;
 use crate::types::TypeConfig;
 use crate::witnesses::Witnesses;
 
+/// The feature version of a membership with keys.
+const MEMBER_KEYS_VERSION: u32 = 2;
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A replica has caught up if it holds what was committed this many checks ago. That exceeds the
 /// longest supported round trip, by which a distant replica always lags.
@@ -70,9 +72,14 @@ impl<'a> MembershipDriver<'a> {
         }
     }
 
-    pub async fn run(mut self) -> Infallible {
+    /// Returns only if the applied state cannot be synced.
+    pub async fn run(mut self) -> io::Error {
         loop {
-            while self.take_step().await {}
+            match self.take_step().await {
+                Ok(true) => continue,
+                Ok(false) => {}
+                Err(error) => return error,
+            }
             if self.committed_end_indexes.len() == MAX_LAG_CHECK_COUNT {
                 self.committed_end_indexes.pop_front();
             }
@@ -83,7 +90,7 @@ impl<'a> MembershipDriver<'a> {
     }
 
     /// Returns whether it has committed a membership entry.
-    async fn take_step(&mut self) -> bool {
+    async fn take_step(&mut self) -> io::Result<bool> {
         let peers = &self.prober.peers;
         let is_leading = self.status.borrow().leading_term.is_some();
         let committed = peers.committed.borrow().clone();
@@ -94,13 +101,19 @@ impl<'a> MembershipDriver<'a> {
         peers.set_prepared_peers(prepared.clone());
         if !is_leading {
             self.address_checks.clear();
-            return false;
+            return Ok(false);
         }
         let metrics = self.raft.metrics().borrow_watched().clone();
         let membership = Membership::from(metrics.membership_config.membership());
         if !membership.has_keys() {
             let step = Step::SetMembers(Membership::clone(&peers.initial_membership));
-            return self.perform_step(&metrics, step).await;
+            // Release 0.1.0 discards a log with keys as damaged. It serves only if all replicas start,
+            // so one durable state that it refuses keeps it from serving without that log.
+            let applier = &self.prober.storage.applier;
+            return Ok(applier
+                .persist_if_version_required(MEMBER_KEYS_VERSION)
+                .await?
+                && self.perform_step(&metrics, step).await);
         }
         // Without a list, a leader only completes the change of an earlier one, and prepares the first list.
         let committed = match committed {
@@ -108,7 +121,7 @@ impl<'a> MembershipDriver<'a> {
             None if membership.voter_sets.len() > 1 || preparation.is_some() => {
                 membership.list_voters()
             }
-            None => return false,
+            None => return Ok(false),
         };
         self.update_address_checks(&membership, &committed, &prepared);
         let observation = self.observe_members(&metrics, membership, committed, prepared);
@@ -122,10 +135,10 @@ impl<'a> MembershipDriver<'a> {
         if let Some(preparation) = preparation {
             (preparation.verdict).send_modify(|verdict| *verdict = observation.check_preparation());
         }
-        match observation.plan_step() {
+        Ok(match observation.plan_step() {
             Some(step) => self.perform_step(&metrics, step).await,
             None => false,
-        }
+        })
     }
 
     /// Dials the prepared addresses that the committed list lacks, and the committed ones that the log lacks.

@@ -171,6 +171,10 @@ impl Backend for DiskBackend {
         self.get_generation().write_buffer.write(writes)
     }
 
+    fn persist(&self) -> io::Result<()> {
+        self.create_view().persist()
+    }
+
     fn verify_values(&self, sequence: u64) -> io::Result<Option<ScrubStep>> {
         self.get_generation().engine.verify_values(sequence)
     }

@@ -68,6 +68,10 @@ pub trait Backend: Send + Sync + 'static {
     }
     /// Atomic, and not yet durable on return.
     fn write(&self, batch: WriteBatch) -> io::Result<()>;
+    /// Makes all earlier writes durable. The default is for a backend in memory.
+    fn persist(&self) -> io::Result<()> {
+        Ok(())
+    }
     /// Verifies the first stored requests from about `sequence` on, and reports no damage. Returns
     /// `None` after the last.
     fn verify_values(&self, _sequence: u64) -> io::Result<Option<ScrubStep>> {
