@@ -38,6 +38,7 @@ mod log_pins;
 mod membership;
 mod membership_change;
 mod node;
+mod open_snapshots;
 mod operator;
 mod peer_table;
 mod periodic_probes;

@@ -341,6 +341,12 @@ impl Replica {
         (self.failover).get_route(status.leader_index.or(status.successor_index)?)
     }
 
+    /// Returns whether a replica streams a snapshot, or did a few seconds ago. Its disk then frees nothing
+    /// that the snapshot holds, so commands that only rewrite the state should wait.
+    pub fn is_any_snapshot_open(&self) -> bool {
+        (self.storage.upgrade()).is_some_and(|storage| storage.open_snapshots.is_any_open())
+    }
+
     /// Sends `report` to the leader with every heartbeat from now on, so keep it under 1 KiB.
     pub fn publish_follower_report(&self, report: Bytes) {
         self.failover.set_follower_report(report);

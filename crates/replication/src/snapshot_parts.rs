@@ -13,8 +13,8 @@ use tokio::time::{Instant, timeout};
 use crate::blocking::run_blocking;
 use crate::error::{CallError, CopyError};
 use crate::rpc::{PeerClient, PeerConnection, PeerDialer, Request, Response};
+use crate::snapshot_space::DownloadSpace;
 use crate::state_machine::{MissingPart, SnapshotSink};
-use crate::storage::Storage;
 
 /// Linux sends at most 4 MiB per connection and round trip. One link for each such time allows 250 MB/s.
 const ROUND_TRIP_PER_LINK: Duration = Duration::from_millis(16);
@@ -28,7 +28,7 @@ const STORING_THREAD_COUNT: usize = 4;
 const PART_TIMEOUT: Duration = Duration::from_secs(600);
 
 struct PartCopier<'a> {
-    storage: &'a Storage,
+    space: &'a DownloadSpace<'a>,
     sink: &'a Arc<Box<dyn SnapshotSink>>,
     window: Semaphore,
     storing_threads: Semaphore,
@@ -36,7 +36,7 @@ struct PartCopier<'a> {
 
 /// Copies all the parts that `source` can supply, and then fails if any is left.
 pub(crate) async fn copy_parts(
-    storage: &Storage,
+    space: &DownloadSpace<'_>,
     dialer: &PeerDialer,
     source: &PeerClient,
     sink: &Arc<Box<dyn SnapshotSink>>,
@@ -54,7 +54,7 @@ pub(crate) async fn copy_parts(
         link.wait_for_link(dialer.options.handshake_timeout).await;
     }
     let copier = PartCopier {
-        storage,
+        space,
         sink,
         window: Semaphore::new((links.len() + 1) * WINDOW_BYTES_PER_LINK),
         storing_threads: Semaphore::new(STORING_THREAD_COUNT),
@@ -72,18 +72,22 @@ pub(crate) async fn copy_parts(
         0 => Ok(()),
         // Most often, retention has deleted them since the snapshot.
         count => {
+            space.check_free_space()?;
             Err(CallError::Failed(format!("the source lacks {count} parts of its snapshot")).into())
         }
     }
 }
 
 impl PartCopier<'_> {
-    /// Returns false if the source has no intact value for any of the part's keys.
+    /// Returns false if the source has no intact value for any of the part's keys, or if the disk is full. An
+    /// error would leave the other parts' threads with the sink, whose removal frees space.
     async fn copy_part(&self, link: &PeerConnection, part: MissingPart) -> Result<bool, CopyError> {
         let size_bytes = part.size_bytes.min(WINDOW_BYTES_PER_LINK as u64) as u32;
         let _bytes = self.window.acquire_many(size_bytes).await;
         for key in part.keys {
-            self.storage.check_free_space()?;
+            if self.space.check_free_space().is_err() {
+                break;
+            }
             let Some(value) = read_value(link, key.clone()).await? else {
                 continue;
             };
@@ -92,6 +96,9 @@ impl PartCopier<'_> {
                 Ok(()) => return Ok(true),
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                     tracing::warn!(%error, "the source has sent a damaged part of its snapshot");
+                }
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                    self.space.mark_exhausted()
                 }
                 Err(error) => return Err(CopyError::Storage(error)),
             }

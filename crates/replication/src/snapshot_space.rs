@@ -1,11 +1,13 @@
 //! Remembers that a snapshot did not fit on the disk. Its size is not known in advance, and
 //! removing the partial copy frees the space again.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
 use crate::error::CallError;
+use crate::storage::Storage;
 
 /// More than the usual variation of the free space.
 const MIN_GROWTH_BYTES: u64 = 16 << 20;
@@ -32,6 +34,39 @@ impl SnapshotSpace {
                 "a snapshot and the disk's reserve need more than {bytes} free bytes"
             )))
         })
+    }
+}
+
+/// The disk, as all steps of one download see it. So a shortage in any of them is remembered.
+pub(crate) struct DownloadSpace<'a> {
+    pub storage: &'a Storage,
+    is_exhausted: AtomicBool,
+}
+
+impl<'a> DownloadSpace<'a> {
+    pub fn new(storage: &'a Storage) -> Self {
+        Self {
+            storage,
+            is_exhausted: AtomicBool::new(false),
+        }
+    }
+
+    /// Keeps failing after the first shortage.
+    pub fn check_free_space(&self) -> Result<(), CallError> {
+        if self.is_exhausted() || self.storage.check_free_space().is_err() {
+            self.mark_exhausted();
+            let cause = "the disk has no room for the snapshot above its reserve";
+            return Err(CallError::Rejected(cause.to_owned()));
+        }
+        Ok(())
+    }
+
+    pub fn mark_exhausted(&self) {
+        self.is_exhausted.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.is_exhausted.load(Ordering::Relaxed)
     }
 }
 

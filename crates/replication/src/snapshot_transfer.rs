@@ -10,14 +10,17 @@ use bytes::{Buf, Bytes};
 use futures::StreamExt;
 use openraft::{Snapshot, SnapshotMeta};
 use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::applier::{AppliedState, Applier, Raft};
+use crate::applier::{AppliedState, Raft};
 use crate::blocking::run_blocking;
 use crate::catch_up::fetch_entries;
 use crate::error::{CallError, CopyError};
+use crate::open_snapshots::announce_snapshot;
 use crate::peer_table::PeerTable;
 use crate::rpc::{Append, PeerClient, PeerConnection, PeerDialer, Request, Response};
 use crate::snapshot_parts::copy_parts;
+use crate::snapshot_space::DownloadSpace;
 use crate::state_machine::{SnapshotSink, SnapshotSource};
 use crate::storage::Storage;
 use crate::types::{LogId, Vote, get_next_index};
@@ -30,8 +33,14 @@ const CHUNKS_IN_FLIGHT: usize = 8;
 pub(crate) struct SnapshotExport(Mutex<Option<mpsc::Receiver<Response>>>);
 
 impl SnapshotExport {
-    pub async fn open(&self, applier: &Applier) -> Result<Response, CallError> {
-        let applier = applier.clone();
+    pub async fn open(
+        &self,
+        storage: &Arc<Storage>,
+        peers: &Arc<PeerTable>,
+    ) -> Result<Response, CallError> {
+        let announcement = announce_snapshot(Arc::downgrade(storage), Arc::downgrade(peers));
+        let announcement = AbortOnDropHandle::new(tokio::spawn(announcement));
+        let applier = storage.applier.clone();
         let view = run_blocking(move || applier.create_view()).await?;
         let (state, view) =
             view.ok_or_else(|| CallError::Rejected("nothing is applied".to_owned()))?;
@@ -39,7 +48,10 @@ impl SnapshotExport {
         // Not a blocking task: it waits for the network, and must not delay a runtime's shutdown.
         std::thread::Builder::new()
             .name("snapshot-export".to_owned())
-            .spawn(move || export_view(&*view, &chunks))?;
+            .spawn(move || {
+                export_view(&*view, &chunks);
+                drop((view, announcement));
+            })?;
         *self.0.lock().await = Some(receiver);
         Ok(Response::SnapshotOpened(state))
     }
@@ -104,7 +116,11 @@ pub(crate) async fn download_snapshot(
     storage.check_snapshot_space()?;
     let peer = &source.name;
     tracing::info!(peer, "downloading a snapshot");
-    let result = download_state_and_parts(storage, dialer, source).await;
+    let space = DownloadSpace::new(storage);
+    let result = download_state_and_parts(&space, dialer, source).await;
+    if result.is_err() && space.is_exhausted() {
+        storage.record_snapshot_shortage()?;
+    }
     match &result {
         Ok((state, _)) => tracing::info!(peer, index = state.log_id.index, "downloaded a snapshot"),
         Err(_) => drop(storage.log_pins.requested.send_replace(None)),
@@ -115,12 +131,13 @@ pub(crate) async fn download_snapshot(
 /// While much is missing, it pins nothing and afterwards takes a newer state, which is cheaper than
 /// the entries since. So the peers' logs do not grow with the size of the history.
 async fn download_state_and_parts(
-    storage: &Storage,
+    space: &DownloadSpace<'_>,
     dialer: &PeerDialer,
     source: &PeerClient,
 ) -> Result<(AppliedState, Box<dyn SnapshotSink>), CopyError> {
+    let storage = space.storage;
     loop {
-        let (state, state_bytes, sink) = download_state(storage, dialer, source).await?;
+        let (state, state_bytes, sink) = download_state(space, dialer, source).await?;
         let (sink, parts) =
             run_blocking(move || sink.list_missing_parts().map(|parts| (sink, parts))).await?;
         let missing_bytes: u64 = parts.iter().map(|part| part.size_bytes).sum();
@@ -135,7 +152,7 @@ async fn download_state_and_parts(
             storage.log_pins.requested.send_replace(None);
         }
         let sink = Arc::new(sink);
-        copy_parts(storage, dialer, source, &sink, parts).await?;
+        copy_parts(space, dialer, source, &sink, parts).await?;
         if is_last_round {
             return Ok((state, Arc::into_inner(sink).expect("each part is stored")));
         }
@@ -144,11 +161,11 @@ async fn download_state_and_parts(
 
 /// Returns the length of the stream too.
 async fn download_state(
-    storage: &Storage,
+    space: &DownloadSpace<'_>,
     dialer: &PeerDialer,
     source: &PeerClient,
 ) -> Result<(AppliedState, u64, Box<dyn SnapshotSink>), CopyError> {
-    let client = source.connect_again(dialer);
+    let (storage, client) = (space.storage, source.connect_again(dialer));
     client.wait_for_link(dialer.options.handshake_timeout).await;
     let Response::SnapshotOpened(state) = client.call(Request::OpenSnapshot).await? else {
         return Err(CallError::from_unexpected_response().into());
@@ -173,16 +190,11 @@ async fn download_state(
             });
             let _ = result_sender.send(result.map(|()| sink));
         })?;
-    let mut is_disk_full = false;
-    let check_free_space = || (storage.check_free_space()).inspect_err(|_| is_disk_full = true);
-    let transfer_result = forward_chunks(&client, chunk_sender, check_free_space).await;
+    let transfer_result = forward_chunks(&client, chunk_sender, || space.check_free_space()).await;
     let sink_result = match result.await.map_err(io::Error::other)? {
         Err(error) if !is_stream_error(&error) => return Err(CopyError::Storage(error)),
         result => result.map_err(CallError::from),
     };
-    if is_disk_full {
-        storage.record_snapshot_shortage()?;
-    }
     Ok((state, transfer_result?, sink_result?))
 }
 

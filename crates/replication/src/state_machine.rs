@@ -97,7 +97,7 @@ pub trait SnapshotSink: Any + Send + Sync {
     }
 
     /// Stores a part durably, where the next sink finds it too. An error of kind `InvalidData` rejects
-    /// `value`. Any other stops the replica.
+    /// `value`, and one of kind `StorageFull` ends the transfer. Any other stops the replica.
     fn store_part(&self, _key: &[u8], _value: Bytes) -> io::Result<()> {
         unreachable!("`list_missing_parts` returns none");
     }

@@ -19,6 +19,7 @@ use crate::gate_record::{
 use crate::log::{LogStore, Record};
 use crate::log_pins::LogPins;
 use crate::membership::{Membership, PublicKey};
+use crate::open_snapshots::OpenSnapshots;
 use crate::snapshot_space::SnapshotSpace;
 use crate::types::{
     Ballot, ClusterIdentity, CommandBatch, Entry, LogId, Payload, Vote, get_next_index,
@@ -146,6 +147,7 @@ pub(crate) struct Storage {
     /// Raft has been asked to purge the entries below this index.
     pub purge_end_index: AtomicU64,
     pub log_pins: LogPins,
+    pub open_snapshots: OpenSnapshots,
     pub max_log_bytes: u64,
     directory: PathBuf,
     reserved_bytes: u64,
@@ -201,6 +203,7 @@ impl Storage {
             gate,
             purge_end_index: AtomicU64::default(),
             log_pins: LogPins::default(),
+            open_snapshots: OpenSnapshots::default(),
             max_log_bytes: config.settings.max_log_bytes,
             directory: config.data_dir.clone(),
             reserved_bytes: config.settings.reserved_disk_bytes,

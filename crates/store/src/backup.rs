@@ -20,6 +20,7 @@ use itertools::Itertools;
 use crate::{
     DiskBackend, Store, StoreReader,
     backend::Backend,
+    disk_reserve::WriteClass,
     segments::{
         ArchiveAccess, SegmentName, SegmentRead, SegmentRecord, check_failures,
         directory::{FileKind, SegmentDirectory},
@@ -116,15 +117,21 @@ impl BackupSegments {
     /// Also writes the index file. Fails with `InvalidData` unless a restore would accept `file`.
     pub fn add_data_file(&self, record: &SegmentRecord, file: &Bytes) -> io::Result<()> {
         let (name, index) = (record.get_name(), record.derive_index(file)?);
-        self.0.write_file(name, FileKind::Index, &index.file)?;
-        self.0.write_file(name, FileKind::Data, &[file])
+        self.0
+            .write_file(name, FileKind::Index, &index.file, WriteClass::Background)?;
+        self.0
+            .write_file(name, FileKind::Data, &[file], WriteClass::Background)
     }
 
     /// For a segment whose data is lost.
     pub fn add_index_file(&self, record: &SegmentRecord, file: &Bytes) -> io::Result<()> {
         record.decode_entries(file)?;
-        self.0
-            .write_file(record.get_name(), FileKind::Index, &[file])
+        self.0.write_file(
+            record.get_name(),
+            FileKind::Index,
+            &[file],
+            WriteClass::Background,
+        )
     }
 
     /// Appends the files of `records` to a snapshot stream, and removes each, so they need no room twice.

@@ -20,6 +20,7 @@ mod checkpoint;
 mod cluster_view;
 mod command;
 mod completeness;
+mod disk_reserve;
 mod editions;
 mod enrollments;
 mod event_feed;

@@ -120,6 +120,7 @@ async fn serve(
     let archive = setup::create_archive(&config)?;
     let store = Store::open_with_archive(&config.data_dir.join(STATE_DIRECTORY_NAME), archive)
         .with_context(describe_failure)?;
+    store.manage_disk_space(setup::get_reserved_disk_bytes(&config));
     let reader = store.get_reader();
     let (scrubber, maintenance) = (Scrubber::new(&store), SegmentMaintenance::new(&store));
     let mut damage = pin!(store.wait_for_damage());

@@ -101,6 +101,7 @@ impl SegmentTasks {
             );
             let is_moved = is_enabled
                 && is_leader
+                && !self.replica.is_any_snapshot_open()
                 && sequences.start < self.reader.get_first_pending_sequence()
                 && self
                     .replica
@@ -117,9 +118,25 @@ impl SegmentTasks {
         }
         if had_requests {
             tracing::info!("moved the requests of earlier releases into segments");
-            if let Err(error) = self.call(SegmentMaintenance::compact_index).await {
-                tracing::error!(%error, "cannot compact the index");
+            self.compact_index().await;
+        }
+    }
+
+    /// A snapshot would keep the deleted entries, and a full disk may have room later.
+    async fn compact_index(&self) {
+        loop {
+            while self.replica.is_any_snapshot_open() {
+                sleep(CHECK_INTERVAL).await;
             }
+            let started_at = Instant::now();
+            let Err(error) = self.call(SegmentMaintenance::compact_index).await else {
+                return;
+            };
+            tracing::error!(%error, "cannot compact the index");
+            if error.kind() != io::ErrorKind::StorageFull {
+                return;
+            }
+            sleep(RETRY_INTERVAL.max(REST_FACTOR * started_at.elapsed())).await;
         }
     }
 

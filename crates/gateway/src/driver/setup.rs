@@ -67,6 +67,11 @@ pub(super) fn create_archive(config: &Config) -> anyhow::Result<Option<Archive>>
     .context("invalid [archive]")
 }
 
+/// The other half lets pending requests finish after admission has stopped.
+pub(super) fn get_reserved_disk_bytes(config: &Config) -> u64 {
+    config.http.admission.min_free_disk_bytes / 2
+}
+
 /// Fails unless the manifest on disk lists this gateway.
 pub(super) fn load_replica_config(
     config: &Config,
@@ -139,8 +144,7 @@ pub(super) fn build_replica_config(
         witnesses: None,
         marker_file: None,
         settings: ReplicaSettings {
-            // The other half lets pending requests finish after admission has stopped.
-            reserved_disk_bytes: config.http.admission.min_free_disk_bytes / 2,
+            reserved_disk_bytes: get_reserved_disk_bytes(config),
             leader_preference: Duration::from_millis(
                 config.leader_preference_ms.unwrap_or(0).into(),
             ),

@@ -120,6 +120,8 @@ pub(crate) enum Request {
     PlacementHeartbeat(Heartbeat, PlacementReport),
     /// Feature version 4. Answered by `StartReport`, also while the boot gate is closed.
     ReportStart(Box<StartReport>),
+    /// A notification, from feature version 5. The sender repeats it while it streams a snapshot.
+    AnnounceSnapshot,
 }
 
 /// Unverified.

@@ -218,7 +218,11 @@ impl RequestServer {
                     .map(Response::Prepared)
             }
             Request::PinLog { first_index } => Ok(answer_pin(&self.storage, peer_key, first_index)),
-            Request::OpenSnapshot => session.snapshot.open(&self.storage.applier).await,
+            Request::OpenSnapshot => session.snapshot.open(&self.storage, &self.peers).await,
+            Request::AnnounceSnapshot => {
+                self.storage.open_snapshots.renew_lease();
+                return Ok(());
+            }
             Request::ReadSnapshot => session.snapshot.read_chunk().await,
             Request::LeaderReport(report) => {
                 self.leader_reports.receive_report(&peer_key, report);

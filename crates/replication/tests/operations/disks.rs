@@ -4,7 +4,7 @@ use std::fs::{self, OpenOptions};
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use frostproof_replication::{Error, GateState, has_complete_log};
+use frostproof_replication::{Error, GateState, OperatorClient, has_complete_log};
 
 use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::support::{get_node_directory, get_node_name};
@@ -147,6 +147,48 @@ async fn empty_replica_installs_a_snapshot_under_load() {
     cluster.wait_for_commits(100).await;
     load.stop().await;
     cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test]
+async fn replica_without_room_for_a_part_of_its_snapshot_waits_for_disk_space() {
+    let mut cluster = start_compacted_cluster(3).await;
+    let index = cluster.wait_for_leader().await.1[0];
+    cluster.crash_node(index).await;
+    cluster.erase_disk(index);
+    let directory = get_node_directory(&cluster.configs[index]).to_owned();
+    fs::create_dir_all(&directory).unwrap();
+    fs::write(directory.join("full-sink"), "").unwrap();
+    cluster.start_node(index).await;
+    cluster
+        .wait_for_gate(index, |gate| *gate == GateState::WaitingForDiskSpace)
+        .await;
+}
+
+#[tokio::test]
+async fn leader_knows_for_how_long_a_follower_streams_a_snapshot() {
+    let cluster = Cluster::launch(3).await;
+    // More than the transfer buffers.
+    cluster.commit_commands(0, 32, 1 << 20).await;
+    let (leader, followers) = cluster.wait_for_leader().await;
+    let is_open = || cluster.get_replica(leader).is_any_snapshot_open();
+    wait_until("the end of any transfer between the replicas", || {
+        !is_open()
+    })
+    .await;
+    let config = &cluster.configs[followers[0]];
+    let operator = OperatorClient::connect(&config.signing_key, config.listen).await;
+    let (operator, (mut reader, writer)) = (operator.unwrap(), std::io::pipe().unwrap());
+    let read_later = async {
+        wait_until("the announcement", is_open).await;
+        // Longer than a lease.
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        wait_until("a renewal", is_open).await;
+        std::thread::spawn(move || std::io::copy(&mut reader, &mut std::io::sink()));
+    };
+    tokio::join!(operator.write_snapshot(writer), read_later)
+        .0
+        .unwrap();
+    wait_until("the end of the lease", || !is_open()).await;
 }
 
 #[tokio::test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -10,7 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use frostproof_replication::{
-    AppliedPosition, Peer, ReplicaConfig, ReplicaSettings, SnapshotSource, StateMachine,
+    AppliedPosition, MissingPart, Peer, ReplicaConfig, ReplicaSettings, SnapshotSink,
+    SnapshotSource, StateMachine, ValueStore,
 };
 use parking_lot::Mutex;
 
@@ -98,9 +99,45 @@ impl SnapshotSource for TestSnapshot {
     }
 }
 
+/// While the file `full-sink` exists, the snapshot has a part for which the disk has no room.
+pub struct TestSink {
+    bytes: Vec<u8>,
+    is_disk_full: bool,
+}
+
+impl SnapshotSink for TestSink {
+    fn read_from(&mut self, reader: &mut dyn Read) -> io::Result<()> {
+        self.bytes.read_from(reader)
+    }
+
+    fn list_missing_parts(&self) -> io::Result<Vec<MissingPart>> {
+        Ok(Vec::from_iter(self.is_disk_full.then(|| MissingPart {
+            keys: vec![Bytes::from_static(b"part")],
+            size_bytes: 4,
+        })))
+    }
+
+    fn store_part(&self, _: &[u8], _: Bytes) -> io::Result<()> {
+        Err(io::ErrorKind::StorageFull.into())
+    }
+}
+
+/// Each value equals its key.
+struct TestValues;
+
+impl ValueStore for TestValues {
+    fn read_value(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        Ok(Some(Bytes::copy_from_slice(key)))
+    }
+
+    fn repair_value(&self, _: &[u8], _: Bytes) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}
+
 impl StateMachine for TestMachine {
     type Snapshot = TestSnapshot;
-    type Sink = Vec<u8>;
+    type Sink = TestSink;
 
     fn get_applied_position(&self) -> io::Result<Option<AppliedPosition>> {
         Ok(self
@@ -145,26 +182,33 @@ impl StateMachine for TestMachine {
         self.unwritten_history = Some(history);
     }
 
+    fn create_value_store(&self) -> Option<Arc<dyn ValueStore>> {
+        Some(Arc::new(TestValues))
+    }
+
     fn create_snapshot(&mut self) -> io::Result<TestSnapshot> {
         Ok(TestSnapshot(self.clone(), self.state.lock().clone()))
     }
 
-    fn create_snapshot_sink(&mut self) -> io::Result<Vec<u8>> {
+    fn create_snapshot_sink(&mut self) -> io::Result<TestSink> {
         while self.path.with_file_name("blocked-sink").exists() {
             fs::write(self.path.with_file_name("waiting-sink"), "")?;
             std::thread::sleep(std::time::Duration::from_millis(5));
         }
         match self.path.with_file_name("failing-sink").exists() {
             true => Err(io::Error::other("the sink's disk fails")),
-            false => Ok(Vec::new()),
+            false => Ok(TestSink {
+                bytes: Vec::new(),
+                is_disk_full: self.path.with_file_name("full-sink").exists(),
+            }),
         }
     }
 
-    fn install_snapshot(&mut self, sink: Vec<u8>) -> io::Result<()> {
+    fn install_snapshot(&mut self, sink: TestSink) -> io::Result<()> {
         let installed_snapshot_count = self.state.lock().installed_snapshot_count + 1;
         *self.state.lock() = State {
             installed_snapshot_count,
-            ..borsh::from_slice(&sink)?
+            ..borsh::from_slice(&sink.bytes)?
         };
         self.create_snapshot()?.persist()
     }

@@ -20,6 +20,7 @@ use super::{
     write_buffer::{Changes, overlay_changes},
 };
 use crate::{
+    disk_reserve::DiskReserve,
     keys::{Key, get_state_range},
     segments::{Archive, SegmentStore},
 };
@@ -29,6 +30,7 @@ pub struct DiskBackend {
     current: RwLock<Arc<Generation>>,
     next_number: AtomicU64,
     damage: DamageReporter,
+    pub(crate) reserve: DiskReserve,
     /// Shared by all generations, so a snapshot brings only the missing ones.
     segments: Option<Arc<SegmentStore>>,
 }
@@ -70,20 +72,22 @@ pub(crate) struct DiskView {
 impl DiskBackend {
     pub(crate) fn open(directory: &Path, archive: Option<Archive>) -> io::Result<Self> {
         let mut backend = Self::open_without_segments(directory)?;
-        let segments = SegmentStore::open(directory, archive, backend.damage.clone())?;
+        let segments =
+            SegmentStore::open(directory, archive, backend.damage.clone(), &backend.reserve)?;
         backend.segments = Some(Arc::new(segments));
         Ok(backend)
     }
 
     /// For a state that is only loaded, to verify it.
     pub(crate) fn open_without_segments(directory: &Path) -> io::Result<Self> {
-        let damage = DamageReporter::default();
-        let generation = Generation::open_current(directory, &damage)?;
+        let (damage, reserve) = (DamageReporter::default(), DiskReserve::new(directory));
+        let generation = Generation::open_current(directory, &damage, &reserve)?;
         Ok(Self {
             directory: directory.to_owned(),
             next_number: AtomicU64::new(generation.number + 1),
             current: RwLock::new(Arc::new(generation)),
             damage,
+            reserve,
             segments: None,
         })
     }
@@ -91,7 +95,7 @@ impl DiskBackend {
     pub(crate) fn compact_index(&self) -> io::Result<()> {
         let generation = self.get_generation();
         generation.write_buffer.flush()?;
-        generation.engine.compact_index()
+        generation.engine.compact_index(&self.reserve)
     }
 
     pub(crate) fn create_view(&self) -> DiskView {
@@ -105,7 +109,7 @@ impl DiskBackend {
     /// Returns an empty generation, whose files are removed if it is dropped before its installation.
     pub(crate) fn create_generation(&self) -> io::Result<Generation> {
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
-        Generation::open(&self.directory, number, &self.damage)
+        Generation::open(&self.directory, number, &self.damage, &self.reserve)
     }
 
     pub(crate) fn install_generation(&self, generation: Generation) -> io::Result<()> {

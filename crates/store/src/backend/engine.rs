@@ -5,7 +5,6 @@
 //! a crash leaves.
 
 use std::{
-    collections::VecDeque,
     fs::File,
     io, mem,
     ops::{Bound, Range},
@@ -15,7 +14,8 @@ use std::{
 
 use bytes::Bytes;
 use fjall::{
-    CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Readable,
+    CompressionType, Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode,
+    Readable,
     compaction::Leveled,
     config::{CompressionPolicy, PartitioningPolicy},
 };
@@ -27,10 +27,15 @@ use super::{
     create_corruption_error,
     id_filter::{IdFilter, is_id_key},
     index_files::{self, KEYSPACES_DIRECTORY_NAME},
+    live_values::LiveValues,
     locator_page::{LocatorPage, PAGED_TABLES, get_page_key, is_paged},
+    reclamation::DeadSegments,
     value_log::{Locator, ValueDirectory, ValueWriter},
 };
-use crate::keys::{Key, Table, encode_value, get_prefix_range, parse_sequence};
+use crate::{
+    disk_reserve::{DiskReserve, WriteClass},
+    keys::{Key, Table, encode_value, get_prefix_range, parse_sequence},
+};
 
 const KEYSPACE_NAME: &str = "state";
 const INDEX_DIRECTORY_NAME: &str = "index";
@@ -42,6 +47,8 @@ const MEMTABLE_BYTES: Range<u64> = 3 << 20..5 << 20;
 const LEVEL_0_TABLE_COUNT: u8 = 8;
 /// A compaction syncs each table, so this bounds its bursts of writes.
 const TABLE_BYTES: u64 = 4 << 20;
+/// An upper bound for the lengths, the version and the filter's bits.
+const TABLE_ENTRY_OVERHEAD_BYTES: usize = 16;
 /// A scan reads the smaller values of a locator page together, and each larger one when it is due.
 const MAX_READ_AHEAD_VALUE_BYTES: u32 = 64 << 10;
 const MAX_VERIFIED_AT_ONCE_BYTES: u64 = 4 << 20;
@@ -51,22 +58,23 @@ const INDEX_ENTRIES_PER_REQUEST: usize = 3;
 pub(super) struct Engine {
     // Declared first, so that its scan ends before the database closes.
     id_filter: RwLock<IdFilter>,
-    keyspace: Keyspace,
-    database: Database,
-    values: ValueDirectory,
+    pub(super) keyspace: Keyspace,
+    pub(super) database: Database,
+    pub(super) values: ValueDirectory,
     /// Replaced whenever segments die.
     epoch: Mutex<Epoch>,
     writer: Mutex<Writer>,
 }
 
-/// A reader takes a clone before it reads a locator. That keeps each segment that is live at
-/// that time from being removed.
-type Epoch = Arc<()>;
+/// A reader takes a clone together with its snapshot of the index. That keeps each segment that is
+/// live at that time from being removed.
+pub(super) type Epoch = Arc<()>;
 
-struct Writer {
-    values: ValueWriter,
-    /// Oldest first, each with the epoch that ended when the segments died.
-    dead_segments: VecDeque<(Epoch, Vec<u32>)>,
+pub(super) struct Writer {
+    pub values: ValueWriter,
+    pub live_values: LiveValues,
+    /// Oldest first.
+    pub dead_segments: Vec<DeadSegments>,
 }
 
 /// A point-in-time view of an [`Engine`].
@@ -105,9 +113,11 @@ impl Engine {
             .collect::<io::Result<_>>()?;
         let values = ValueDirectory(directory.join(VALUE_DIRECTORY_NAME));
         let value_writer = ValueWriter::open(values.clone(), segments)?;
-        let dead_segments = Some(value_writer.find_dead_segments()?)
-            .filter(|segments| !segments.is_empty())
-            .map(|segments| (Epoch::default(), segments));
+        let dead_segments = DeadSegments {
+            epoch: Epoch::default(),
+            head_segment: value_writer.get_head_segment(),
+            numbers: value_writer.find_dead_segments()?,
+        };
         File::open(index_directory.join(KEYSPACES_DIRECTORY_NAME))?.sync_all()?;
         File::open(directory)?.sync_all()?;
         Ok(Self {
@@ -117,7 +127,8 @@ impl Engine {
             values,
             epoch: Mutex::default(),
             writer: Mutex::new(Writer {
-                dead_segments: dead_segments.into_iter().collect(),
+                dead_segments: vec![dead_segments],
+                live_values: LiveValues::new(),
                 values: value_writer,
             }),
         })
@@ -140,20 +151,21 @@ impl Engine {
             let value = self.keyspace.get(key).map_err(convert_read_error)?;
             return Ok(value.map(Bytes::from_owner));
         }
-        let _epoch = self.lock_epoch().clone();
-        match self.read_page(&get_page_key(key))?.get_locator(key) {
+        let view = self.create_view();
+        match view.read_page(&get_page_key(key))?.get_locator(key) {
             Some(locator) => Ok(self.values.read_values(&[(key.into(), locator)])?.pop()),
             None => Ok(None),
         }
     }
 
     pub(super) fn create_view(&self) -> EngineView {
-        let epoch = self.lock_epoch().clone();
+        // Under the lock, so that the snapshot names no segment that was started after the epoch.
+        let epoch = self.lock_epoch();
         EngineView {
             snapshot: self.database.snapshot(),
             keyspace: self.keyspace.clone(),
             values: self.values.clone(),
-            _epoch: epoch,
+            _epoch: epoch.clone(),
         }
     }
 
@@ -181,27 +193,13 @@ impl Engine {
             };
             let mut page = self.read_page(&page_key)?;
             for (key, value) in writes {
-                if let Some(previous) = page.get_locator(key) {
-                    writer.values.release_record(previous)?;
-                }
                 let locator = value.map(|value| writer.values.append_value(key, value));
-                page.set_locator(key, locator.transpose()?);
+                writer.replace_locator(&page_key, &mut page, key, locator.transpose()?)?;
             }
             write_entry(&page_key, (!page.is_empty()).then(|| page.as_bytes()));
         }
-        let mut dead_segments = Vec::new();
-        for (segment, usage) in writer.values.finish_batch()? {
-            let value = usage.as_ref().map(encode_value);
-            write_entry(&build_segment_key(segment), value.as_deref());
-            dead_segments.extend(usage.is_none().then_some(segment));
-        }
-        batch.commit().map_err(io::Error::other)?;
+        self.commit_batch(&mut writer, batch)?;
         self.update_id_filter(changes)?;
-
-        if !dead_segments.is_empty() {
-            let epoch = mem::take(&mut *self.lock_epoch());
-            writer.dead_segments.push_back((epoch, dead_segments));
-        }
         self.remove_dead_segments(&mut writer)
     }
 
@@ -210,7 +208,9 @@ impl Engine {
         &self,
         entries: impl Iterator<Item = io::Result<(Key, Vec<u8>)>>,
     ) -> io::Result<()> {
-        let values = &mut self.lock_writer().values;
+        let writer = &mut *self.lock_writer();
+        writer.live_values = LiveValues::new();
+        let values = &mut writer.values;
         let mut ingestion = self.keyspace.start_ingestion().map_err(io::Error::other)?;
         let mut write_entry =
             |key: &[u8], value: &[u8]| ingestion.write(key, value).map_err(io::Error::other);
@@ -259,8 +259,14 @@ impl Engine {
         self.keyspace.flush(false).map_err(io::Error::other)
     }
 
-    /// Rewrites the whole index, which drops its deleted entries.
-    pub(super) fn compact_index(&self) -> io::Result<()> {
+    /// Rewrites the whole index, which drops its deleted entries. The old tables stay until the end.
+    pub(super) fn compact_index(&self, reserve: &DiskReserve) -> io::Result<()> {
+        let mut live_bytes = 0;
+        for guard in self.keyspace.iter() {
+            let (key, value) = guard.into_inner().map_err(convert_read_error)?;
+            live_bytes += (key.len() + value.len() + TABLE_ENTRY_OVERHEAD_BYTES) as u64;
+        }
+        reserve.check_write(WriteClass::Recovery, live_bytes)?;
         self.persist()?;
         self.keyspace.major_compact().map_err(io::Error::other)
     }
@@ -272,9 +278,9 @@ impl Engine {
 
     /// Reads every value of the first locator page that ends at or after `sequence`.
     pub(super) fn verify_values(&self, sequence: u64) -> io::Result<Option<ScrubStep>> {
-        let _epoch = self.lock_epoch().clone();
+        let view = self.create_view();
         let [start, end] = [sequence, u64::MAX].map(|end| Table::Header.build_sequence_key(end));
-        let Some(guard) = self.keyspace.range(start..end).next() else {
+        let Some(guard) = view.snapshot.range(&self.keyspace, start..end).next() else {
             return Ok(None);
         };
         let last_sequence = parse_sequence(&guard.key().map_err(convert_read_error)?);
@@ -284,7 +290,7 @@ impl Engine {
             damaged_keys: Vec::new(),
         };
         for page_key in PAGED_TABLES.map(|table| table.build_sequence_key(last_sequence)) {
-            let records = self
+            let records = view
                 .read_page(&page_key)?
                 .list_records(&page_key)
                 .collect_vec();
@@ -311,7 +317,8 @@ impl Engine {
 
     /// Does nothing if retention has deleted the value.
     pub(super) fn rewrite_value(&self, key: &[u8], value: &[u8]) -> io::Result<()> {
-        let _epoch = self.lock_epoch().clone();
+        // Otherwise the damaged record could move during its repair.
+        let _writer = self.lock_writer();
         (self.read_page(&get_page_key(key))?.get_locator(key)).map_or(Ok(()), |locator| {
             self.values.rewrite_value(key, locator, value)
         })
@@ -345,31 +352,69 @@ impl Engine {
         self.id_filter.read().expect("lock is not poisoned")
     }
 
-    fn remove_dead_segments(&self, writer: &mut Writer) -> io::Result<()> {
-        let has_no_reader = |(epoch, _): &mut (Epoch, _)| Arc::strong_count(epoch) == 1;
-        while let Some((_, segments)) = writer.dead_segments.pop_front_if(has_no_reader) {
-            // Otherwise a crash could restore locators of the removed records.
-            self.persist()?;
-            (segments.into_iter()).try_for_each(|segment| self.values.remove_segment(segment))?;
+    /// Syncs the appended values, and commits `batch` with the new usage of their segments.
+    pub(super) fn commit_batch(
+        &self,
+        writer: &mut Writer,
+        mut batch: OwnedWriteBatch,
+    ) -> io::Result<()> {
+        let mut numbers = Vec::new();
+        for (segment, usage) in writer.values.finish_batch()? {
+            let key = build_segment_key(segment);
+            match usage {
+                Some(usage) => batch.insert(&self.keyspace, &*key, &*encode_value(&usage)),
+                None => {
+                    batch.remove(&self.keyspace, &*key);
+                    numbers.push(segment);
+                }
+            }
+        }
+        batch.commit().map_err(io::Error::other)?;
+        if !numbers.is_empty() {
+            writer.dead_segments.push(DeadSegments {
+                epoch: mem::take(&mut *self.lock_epoch()),
+                head_segment: writer.values.get_head_segment(),
+                numbers,
+            });
         }
         Ok(())
     }
 
     fn read_page(&self, page_key: &[u8]) -> io::Result<LocatorPage> {
-        let bytes = self.keyspace.get(page_key).map_err(convert_read_error)?;
-        bytes.map_or(Ok(LocatorPage::EMPTY), |bytes| LocatorPage::decode(&bytes))
+        decode_page(self.keyspace.get(page_key))
     }
 
     fn lock_epoch(&self) -> MutexGuard<'_, Epoch> {
         self.epoch.lock().expect("lock is not poisoned")
     }
 
-    fn lock_writer(&self) -> MutexGuard<'_, Writer> {
+    pub(super) fn lock_writer(&self) -> MutexGuard<'_, Writer> {
         self.writer.lock().expect("lock is not poisoned")
     }
 }
 
+impl Writer {
+    /// Releases the previous record of `key`.
+    pub(super) fn replace_locator(
+        &mut self,
+        page_key: &[u8],
+        page: &mut LocatorPage,
+        key: &[u8],
+        locator: Option<Locator>,
+    ) -> io::Result<()> {
+        let previous = page.get_locator(key);
+        previous.map_or(Ok(()), |previous| self.values.release_record(previous))?;
+        (self.live_values).replace_value(page_key, key, previous, locator);
+        page.set_locator(key, locator);
+        Ok(())
+    }
+}
+
 impl EngineView {
+    fn read_page(&self, page_key: &[u8]) -> io::Result<LocatorPage> {
+        decode_page(self.snapshot.get(&self.keyspace, page_key))
+    }
+
     pub(super) fn scan(self, range: Range<Key>, order: Order) -> Entries {
         let end = find_page_key(&range.end)
             .map_or_else(|| Bound::Excluded(range.end.clone()), Bound::Included);
@@ -425,6 +470,11 @@ fn start_id_filter(keyspace: &Keyspace) -> io::Result<IdFilter> {
     let guards = keyspace.range(get_prefix_range(Table::RequestId.get_prefix()));
     let keys = guards.map(|guard| guard.key().map_err(convert_read_error));
     IdFilter::start(keyspace.approximate_len() / INDEX_ENTRIES_PER_REQUEST, keys)
+}
+
+fn decode_page(result: fjall::Result<Option<fjall::Slice>>) -> io::Result<LocatorPage> {
+    let bytes = result.map_err(convert_read_error)?;
+    bytes.map_or(Ok(LocatorPage::EMPTY), |bytes| LocatorPage::decode(&bytes))
 }
 
 fn find_page_key(key: &[u8]) -> Option<Key> {

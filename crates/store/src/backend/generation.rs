@@ -16,7 +16,7 @@ use super::{
     create_corruption_error, disk::DamageReporter, engine::Engine, index_files, version_1,
     write_buffer::WriteBuffer,
 };
-use crate::keys::Key;
+use crate::{disk_reserve::DiskReserve, keys::Key};
 
 const CURRENT_FILE_NAME: &str = "CURRENT";
 const JOURNAL_TAIL_FILE_NAME: &str = "journal.tail";
@@ -67,7 +67,11 @@ impl Generation {
     }
 
     /// Opens the generation that `CURRENT` names, or creates the first, and removes all others.
-    pub(super) fn open_current(directory: &Path, damage: &DamageReporter) -> io::Result<Self> {
+    pub(super) fn open_current(
+        directory: &Path,
+        damage: &DamageReporter,
+        reserve: &DiskReserve,
+    ) -> io::Result<Self> {
         fs::create_dir_all(directory)?;
         let current = read_current(directory)?;
         let tail_path = directory.join(JOURNAL_TAIL_FILE_NAME);
@@ -82,13 +86,13 @@ impl Generation {
                 index_files::prepare_database(&source, &tail_path)?;
                 remove_other_generations(directory, Some(number))?;
                 tracing::info!("converting the store to format version 2");
-                let generation = Self::open(directory, number + 1, damage)?;
+                let generation = Self::open(directory, number + 1, damage, reserve)?;
                 version_1::copy_entries(&source, &generation.engine)?;
                 generation
             }
             Some((Current { number, .. }, path)) => {
                 Engine::prepare_files(&path, &tail_path)?;
-                Self::open(directory, number, damage)?
+                Self::open(directory, number, damage, reserve)?
             }
             None => {
                 remove_other_generations(directory, None)?;
@@ -97,6 +101,7 @@ impl Generation {
                     directory,
                     current.map_or(0, |current| current.number + 1),
                     damage,
+                    reserve,
                 )?
             }
         };
@@ -105,7 +110,12 @@ impl Generation {
         Ok(generation)
     }
 
-    pub(super) fn open(directory: &Path, number: u64, damage: &DamageReporter) -> io::Result<Self> {
+    pub(super) fn open(
+        directory: &Path,
+        number: u64,
+        damage: &DamageReporter,
+        reserve: &DiskReserve,
+    ) -> io::Result<Self> {
         let path = directory.join(get_generation_name(number));
         if !fs::exists(&path)? {
             fs::create_dir(&path)?;
@@ -119,8 +129,15 @@ impl Generation {
             is_current: AtomicBool::new(is_current),
         };
         let write_buffer = WriteBuffer::start({
-            let (engine, damage) = (engine.clone(), damage.clone());
-            move |writes| damage.check_write(engine.commit(writes))
+            let (engine, damage, reserve) = (engine.clone(), damage.clone(), reserve.clone());
+            move |writes| {
+                damage.check_write(engine.commit(writes))?;
+                // A store that is refused at start-up stays unchanged.
+                if writes.is_empty() && !reserve.is_managed() {
+                    return Ok(());
+                }
+                damage.check_write(engine.reclaim_space(&reserve))
+            }
         })?;
         Ok(Self {
             number,

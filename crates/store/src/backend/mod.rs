@@ -9,10 +9,14 @@ mod generation;
 mod id_filter;
 mod index_files;
 mod index_journal;
+mod live_values;
 mod locator_page;
 mod memory;
 #[cfg(test)]
 mod persist_tests;
+mod reclamation;
+#[cfg(test)]
+mod reclamation_tests;
 mod scrub;
 #[cfg(test)]
 mod tests;

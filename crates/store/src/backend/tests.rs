@@ -10,6 +10,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use super::*;
 use crate::{
     checkpoint::Checkpoint,
+    disk_reserve::DiskReserve,
     keys::{Table, encode_value, get_state_range},
 };
 
@@ -19,16 +20,20 @@ fn collect_entries(entries: Entries) -> Vec<(Key, Bytes)> {
     entries.map(Result::unwrap).collect()
 }
 
-fn read_all(backend: &dyn Backend) -> Vec<(Key, Bytes)> {
+pub(super) fn read_all(backend: &dyn Backend) -> Vec<(Key, Bytes)> {
     collect_entries(backend.scan(get_state_range(), Order::Ascending))
 }
 
-fn build_statement_key(sequence: u64) -> Key {
+pub(super) fn build_statement_key(sequence: u64) -> Key {
     Table::Statement.build_sequence_key(sequence)
 }
 
 /// Each byte of a value is its sequence. `None` deletes the statements.
-fn write_statements(backend: &DiskBackend, sequences: Range<u64>, value_bytes: Option<usize>) {
+pub(super) fn write_statements(
+    backend: &DiskBackend,
+    sequences: Range<u64>,
+    value_bytes: Option<usize>,
+) {
     let writes = sequences.map(|sequence| {
         let value = value_bytes.map(|length| vec![sequence as u8; length].into());
         (build_statement_key(sequence), value)
@@ -50,11 +55,11 @@ fn list_files(directory: &Path) -> Vec<PathBuf> {
     paths
 }
 
-fn list_segments(directory: &Path) -> Vec<PathBuf> {
+pub(super) fn list_segments(directory: &Path) -> Vec<PathBuf> {
     list_files(&directory.join("generation-0/values"))
 }
 
-fn modify_file(path: &Path, modify: impl FnOnce(&mut Vec<u8>)) {
+pub(super) fn modify_file(path: &Path, modify: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = fs::read(path).unwrap();
     modify(&mut bytes);
     fs::write(path, bytes).unwrap();
@@ -347,7 +352,13 @@ fn store_with_a_missing_or_wrong_current_file_is_refused_and_kept() {
 
     // What a crash during the download of a snapshot leaves.
     fs::write(&current_path, "frostproof-store-v2 0\n").unwrap();
-    let partial = Generation::open(directory.path(), 1, &Default::default()).unwrap();
+    let partial = Generation::open(
+        directory.path(),
+        1,
+        &Default::default(),
+        &DiskReserve::new(directory.path()),
+    )
+    .unwrap();
     partial.engine.persist().unwrap();
     let [path, moved_path] = ["generation-1", "moved"].map(|name| directory.path().join(name));
     fs::rename(&path, &moved_path).unwrap();

@@ -1,4 +1,4 @@
-//! Append-only segment files of values. A value is written once and never moved.
+//! Append-only segment files of values. A value moves only when most of its segment is dead.
 //!
 //! ```text
 //! record: CRC-32 of key and value u32 | value
@@ -21,8 +21,8 @@ use bytes::Bytes;
 use super::{convert_file_error, create_corruption_error};
 use crate::keys::Key;
 
-/// The unit in which retention frees disk space.
-const SEGMENT_BYTES: usize = 64 << 20;
+/// The unit in which disk space is freed.
+pub(super) const SEGMENT_BYTES: usize = 64 << 20;
 /// A commit of the replicated log, which shares the disk, queues behind this much at most.
 const SYNC_INTERVAL_BYTES: usize = 1 << 20;
 const CHECKSUM_BYTES: usize = 4;
@@ -54,6 +54,7 @@ pub(super) struct ValueWriter {
     head_file: Option<File>,
     /// The unwritten end of the head segment.
     buffer: Vec<u8>,
+    appended_bytes: u64,
 }
 
 impl ValueDirectory {
@@ -85,6 +86,21 @@ impl ValueDirectory {
             }
         }
         Ok(values)
+    }
+
+    /// Returns a function that reads a whole record of `segment`, and does not verify it.
+    pub(super) fn open_record_reader(
+        &self,
+        segment: u32,
+    ) -> io::Result<impl Fn(Locator) -> io::Result<Vec<u8>>> {
+        let path = self.get_segment_path(segment);
+        let file = File::open(&path).map_err(|error| convert_file_error(&path, error))?;
+        Ok(move |locator: Locator| {
+            let mut record = vec![0; locator.length as usize];
+            (file.read_exact_at(&mut record, locator.offset.into()))
+                .map_err(|error| convert_file_error(&path, error))?;
+            Ok(record)
+        })
     }
 
     pub(super) fn rewrite_value(
@@ -152,6 +168,7 @@ impl ValueWriter {
             changed_segments: BTreeSet::new(),
             head_file: None,
             buffer: Vec::new(),
+            appended_bytes: 0,
         })
     }
 
@@ -169,6 +186,11 @@ impl ValueWriter {
 
     /// The record is readable and durable after [`Self::finish_batch`].
     pub(super) fn append_value(&mut self, key: &[u8], value: &[u8]) -> io::Result<Locator> {
+        self.append_record(&[&compute_checksum(key, value), value])
+    }
+
+    /// Like [`Self::append_value`], for the `parts` of a record that includes its checksum.
+    pub(super) fn append_record(&mut self, parts: &[&[u8]]) -> io::Result<Locator> {
         if self.get_head_length() as usize >= SEGMENT_BYTES {
             self.sync_buffer()?;
             self.changed_segments.insert(self.head_segment);
@@ -177,18 +199,28 @@ impl ValueWriter {
         } else if self.buffer.len() >= SYNC_INTERVAL_BYTES {
             self.sync_buffer()?;
         }
-        self.buffer.extend(compute_checksum(key, value));
-        self.buffer.extend_from_slice(value);
+        let start = self.buffer.len();
+        (parts.iter()).for_each(|part| self.buffer.extend_from_slice(part));
         self.changed_segments.insert(self.head_segment);
         let usage = self.segments.entry(self.head_segment).or_default();
         let locator = Locator {
             segment: self.head_segment,
             offset: usage.length,
-            length: u32::try_from(CHECKSUM_BYTES + value.len()).map_err(io::Error::other)?,
+            length: u32::try_from(self.buffer.len() - start).map_err(io::Error::other)?,
         };
         usage.length += locator.length;
         usage.live_record_count += 1;
+        self.appended_bytes += u64::from(locator.length);
         Ok(locator)
+    }
+
+    /// Returns the bytes of the records since the last call.
+    pub(super) fn take_appended_bytes(&mut self) -> u64 {
+        mem::take(&mut self.appended_bytes)
+    }
+
+    pub(super) fn get_head_segment(&self) -> u32 {
+        self.head_segment
     }
 
     pub(super) fn release_record(&mut self, Locator { segment, .. }: Locator) -> io::Result<()> {

@@ -26,7 +26,7 @@ use super::{
 use crate::keys::{Key, is_single_use};
 
 const FLUSH_DELAY: Duration = Duration::from_millis(200);
-/// An empty batch lets an idle engine report a failure.
+/// An empty batch lets an idle engine free space and report a failure.
 const IDLE_FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 /// Past this size, a flush starts at once, so that it ends before the buffer is full.
 const FLUSH_THRESHOLD_BYTES: usize = MAX_BUFFERED_BYTES / 8;

@@ -14,7 +14,10 @@ use itertools::Itertools;
 use tempfile::NamedTempFile;
 
 use super::SegmentName;
-use crate::backend::list_directory;
+use crate::{
+    backend::list_directory,
+    disk_reserve::{DiskReserve, WriteClass},
+};
 
 pub(crate) const DIRECTORY_NAME: &str = "segments";
 const TEMPORARY_DIRECTORY_NAME: &str = "partial";
@@ -29,7 +32,7 @@ pub(crate) enum FileKind {
     Index,
 }
 
-pub(crate) struct SegmentDirectory(PathBuf);
+pub(crate) struct SegmentDirectory(PathBuf, DiskReserve);
 
 impl FileKind {
     fn get_extension(self) -> &'static str {
@@ -43,7 +46,11 @@ impl FileKind {
 impl SegmentDirectory {
     /// The first write creates the directory.
     pub(crate) fn new(parent: &Path) -> Self {
-        Self(parent.join(DIRECTORY_NAME))
+        Self::with_reserve(parent, DiskReserve::new(parent))
+    }
+
+    pub(crate) fn with_reserve(parent: &Path, reserve: DiskReserve) -> Self {
+        Self(parent.join(DIRECTORY_NAME), reserve)
     }
 
     pub(crate) fn get_path(&self, name: SegmentName, kind: FileKind) -> PathBuf {
@@ -70,13 +77,26 @@ impl SegmentDirectory {
         Ok(bytes.into())
     }
 
-    /// Atomic, and durable on return.
+    /// Atomic, and durable on return. Fails with `StorageFull` if the disk has no room for `class`.
     pub(crate) fn write_file(
         &self,
         name: SegmentName,
         kind: FileKind,
         parts: &[impl AsRef<[u8]>],
+        class: WriteClass,
     ) -> io::Result<()> {
+        // `apply` reads the index files, and a replacement frees its predecessor.
+        let is_recovery = class == WriteClass::Background
+            && (kind == FileKind::Index || self.has_file(name, kind)?);
+        let size_bytes = parts.iter().map(|part| part.as_ref().len() as u64).sum();
+        (self.1).check_write(
+            if is_recovery {
+                WriteClass::Recovery
+            } else {
+                class
+            },
+            size_bytes,
+        )?;
         let mut file = create_temporary_file(&self.0)?;
         for chunk in (parts.iter()).flat_map(|part| part.as_ref().chunks(SYNC_INTERVAL_BYTES)) {
             file.write_all(chunk)?;

@@ -44,7 +44,12 @@ pub(crate) use self::{
     read_result::{SegmentRead, select_losses},
     rows::RowLocation,
 };
-use crate::{backend::DamageReporter, recent_requests::RecentRequest, term_index::TermIndex};
+use crate::{
+    backend::DamageReporter,
+    disk_reserve::{DiskReserve, WriteClass},
+    recent_requests::RecentRequest,
+    term_index::TermIndex,
+};
 
 const BLOCK_CACHE_BYTES: u64 = 32 << 20;
 const TYPICAL_BLOCK_BYTES: u64 = 16 << 10;
@@ -98,13 +103,14 @@ impl SegmentStore {
         parent: &Path,
         archive: Option<Archive>,
         damage: DamageReporter,
+        reserve: &DiskReserve,
     ) -> io::Result<Self> {
-        let directory = SegmentDirectory::new(parent);
+        let directory = SegmentDirectory::with_reserve(parent, reserve.clone());
         directory.remove_temporary_files()?;
         let block_count = (BLOCK_CACHE_BYTES / TYPICAL_BLOCK_BYTES) as usize;
         Ok(Self {
             directory,
-            terms: TermIndex::open(parent, damage)?,
+            terms: TermIndex::open(parent, damage, reserve.clone())?,
             archive,
             cache: Cache::with_weighter(block_count, BLOCK_CACHE_BYTES, ByteWeighter),
             damaged_files: Mutex::default(),
@@ -121,8 +127,13 @@ impl SegmentStore {
         requests: &[(u64, RecentRequest)],
     ) -> io::Result<SegmentRecord> {
         let segment = encode_segment(number, incarnation, requests)?;
-        self.write_file(&segment.record, FileKind::Data, &segment.data_file)?;
-        self.write_index(&segment.record, segment.index)?;
+        self.write_file(
+            &segment.record,
+            FileKind::Data,
+            &segment.data_file,
+            WriteClass::Apply,
+        )?;
+        self.write_index(&segment.record, segment.index, WriteClass::Apply)?;
         Ok(segment.record)
     }
 
@@ -136,12 +147,12 @@ impl SegmentStore {
         match kind {
             FileKind::Data => {
                 let index = record.derive_index(file)?;
-                self.write_file(record, kind, &[file])?;
-                self.write_index(record, index)
+                self.write_file(record, kind, &[file], WriteClass::Background)?;
+                self.write_index(record, index, WriteClass::Background)
             }
             FileKind::Index => {
                 (self.terms).add_segment(record.number, record.decode_entries(file)?)?;
-                self.write_file(record, kind, &[file])
+                self.write_file(record, kind, &[file], WriteClass::Background)
             }
         }
     }
@@ -279,13 +290,19 @@ impl SegmentStore {
             record.derive_index(&self.read_source(record, source, None)?)
         });
         SegmentRead::from_result(
-            (index.into_result()).and_then(|index| self.write_index(record, index)),
+            (index.into_result())
+                .and_then(|index| self.write_index(record, index, WriteClass::Background)),
         )
     }
 
-    fn write_index(&self, record: &SegmentRecord, index: EncodedIndex) -> io::Result<()> {
+    fn write_index(
+        &self,
+        record: &SegmentRecord,
+        index: EncodedIndex,
+        class: WriteClass,
+    ) -> io::Result<()> {
         self.terms.add_segment(record.number, index.entries)?;
-        self.write_file(record, FileKind::Index, &index.file)
+        self.write_file(record, FileKind::Index, &index.file, class)
     }
 
     fn write_file(
@@ -293,8 +310,10 @@ impl SegmentStore {
         record: &SegmentRecord,
         kind: FileKind,
         parts: &[impl AsRef<[u8]>],
+        class: WriteClass,
     ) -> io::Result<()> {
-        self.directory.write_file(record.get_name(), kind, parts)?;
+        self.directory
+            .write_file(record.get_name(), kind, parts, class)?;
         (self.cache).remove(&CacheKey::Table(
             record.get_summary(kind).hash,
             Source::Local(kind),

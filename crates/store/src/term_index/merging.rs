@@ -14,6 +14,7 @@ use super::{
     Entry, Shared,
     run::{Run, RunContents},
 };
+use crate::disk_reserve::WriteClass;
 
 /// Runs are of one level if their entry counts have the same logarithm to this base. A higher one
 /// writes less, and makes a look-up visit more runs.
@@ -60,7 +61,10 @@ impl Shared {
             if runs.len() < FAN_IN {
                 runs.retain(is_mostly_pruned);
             }
-            if runs.is_empty() || merges.contains(&level) || !self.has_disk_space(&runs) {
+            if runs.is_empty()
+                || merges.contains(&level)
+                || !self.has_disk_space(&runs, pruned_count)
+            {
                 continue;
             }
             let shared = self.clone();
@@ -87,11 +91,18 @@ impl Shared {
         }
     }
 
-    /// A merge takes at most half of the free space, so that it never stops the log.
-    fn has_disk_space(&self, runs: &[Arc<Run>]) -> bool {
-        let size_bytes: u64 = runs.iter().map(|run| run.get_size_bytes()).sum();
-        rustix::fs::statvfs(&self.directory)
-            .is_ok_and(|disk| 2 * size_bytes <= disk.f_bavail.saturating_mul(disk.f_frsize))
+    /// A merge takes at most half of the free space above the reserve, so that it never stops the log.
+    /// Runs without a live entry are only removed.
+    fn has_disk_space(&self, runs: &[Arc<Run>], pruned_count: u64) -> bool {
+        let size_bytes: u64 = (runs.iter())
+            .filter(|run| run.get_contents().sequences.end > pruned_count)
+            .map(|run| run.get_size_bytes())
+            .sum();
+        size_bytes == 0
+            || (self
+                .reserve
+                .check_write(WriteClass::Background, 2 * size_bytes))
+            .is_ok()
     }
 
     fn merge_runs(&self, runs: &[Arc<Run>], pruned_count: u64) -> io::Result<()> {

@@ -35,6 +35,7 @@ use self::{
 };
 use crate::{
     backend::{DamageReporter, list_directory},
+    disk_reserve::DiskReserve,
     segments::directory::{remove_existing_file, remove_temporary_files},
 };
 
@@ -78,6 +79,7 @@ struct Shared {
     durable_pruned_count: AtomicU64,
     is_stopping: AtomicBool,
     damage: DamageReporter,
+    reserve: DiskReserve,
 }
 
 /// The position of a scrub.
@@ -130,7 +132,11 @@ impl Term {
 
 impl TermIndex {
     /// Removes the runs that it cannot open. Call [`Self::list_gaps`] next.
-    pub(crate) fn open(parent: &Path, damage: DamageReporter) -> io::Result<Self> {
+    pub(crate) fn open(
+        parent: &Path,
+        damage: DamageReporter,
+        reserve: DiskReserve,
+    ) -> io::Result<Self> {
         let directory = parent.join(DIRECTORY_NAME);
         remove_temporary_files(&directory)?;
         let mut runs = Vec::new();
@@ -157,6 +163,7 @@ impl TermIndex {
             durable_pruned_count: AtomicU64::default(),
             is_stopping: AtomicBool::default(),
             damage,
+            reserve,
         })))
     }
 

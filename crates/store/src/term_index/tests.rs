@@ -15,7 +15,12 @@ fn create_group_term(sequence: u64) -> Term {
 }
 
 fn open_index(directory: &Path) -> TermIndex {
-    TermIndex::open(directory, DamageReporter::default()).unwrap()
+    TermIndex::open(
+        directory,
+        DamageReporter::default(),
+        DiskReserve::new(directory),
+    )
+    .unwrap()
 }
 
 fn add_segments(index: &TermIndex, numbers: impl IntoIterator<Item = u64>) {
@@ -87,6 +92,18 @@ fn retention_shrinks_the_runs_and_an_earlier_state_rebuilds_them() {
         index.list_gaps(16, pruned_count - 1).unwrap(),
         Vec::from_iter(Some(0..16))
     );
+}
+
+#[test]
+fn full_disk_gets_no_merge_and_loses_the_runs_of_deleted_requests() {
+    let directory = tempfile::tempdir().unwrap();
+    let index = open_index(directory.path());
+    index.0.reserve.set_reserved_bytes(u64::MAX);
+    add_segments(&index, 0..8);
+    assert_eq!(index.0.list_runs().len(), 8);
+    index.set_durable_pruned_count(8 * SEGMENT_ROW_COUNT);
+    index.0.wait_for_merges();
+    assert_eq!(index.0.list_runs().len(), 0);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod archive;
 mod damage;
+mod disk_reserve;
 mod search;
 
 use std::{collections::BTreeSet, io};
