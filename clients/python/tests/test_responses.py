@@ -1,6 +1,7 @@
 """Responses that a real gateway does not produce on demand, from a scripted loopback server."""
 
 import base64
+import hashlib
 import json
 import select
 import socket
@@ -66,6 +67,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
             self.rfile.read(int(self.headers.get("Content-Length", 0))) or "null"
         )
         self.server.calls.append((time.monotonic(), request_body))
+        self.server.call_headers.append(self.headers)
         response = self.server.responses_by_path.get(self.path) or self.server.responses.pop(0)
         status, headers, body = response(request_body) if callable(response) else response
         self.send_response(status)
@@ -82,7 +84,7 @@ def start_server():
         def start_scripted_server(*responses, server_class=HTTPServer):
             server = exit_stack.enter_context(server_class(("127.0.0.1", 0), ScriptedHandler))
             server.responses, server.calls = list(responses), []
-            server.responses_by_path = {}
+            server.responses_by_path, server.call_headers = {}, []
             # A server that is not ready gets no hedge, so timing does not change the calls.
             server.readiness_status = 503
             server.first_probe_statuses = iter([])
@@ -201,10 +203,32 @@ def test_acknowledgement_of_another_request_is_an_error(start_server, fields):
 
 def test_cancellation_of_another_request_is_an_error(start_server):
     server = start_server((200, {}, create_signed_response()[2]["results"][0]))
-    url = f"http://127.0.0.1:{server.server_port}"
-    client = Client(url, lookup_timeout_seconds=60, response_timeout_seconds=60)
-    with client, pytest.raises(InvalidResponseError):
+    with create_scripted_client(server) as client, pytest.raises(InvalidResponseError):
         client.cancel_request("1" * 32)
+
+
+def create_scripted_client(server):
+    url = f"http://127.0.0.1:{server.server_port}"
+    return Client(url, lookup_timeout_seconds=60, response_timeout_seconds=60)
+
+
+def test_cancellation_names_the_time_of_acceptance(start_server):
+    response = (200, {}, create_signed_response(accepted_at_unix_ms=1234)[2]["results"][0])
+    server = start_server(response, response)
+    with create_scripted_client(server) as client:
+        client.cancel_request("0" * 32)
+    assert server.call_headers[1]["If-Accepted-At"] == "1234"
+
+
+def test_attempts_to_issue_a_token_share_its_hash_unless_the_gateway_generates_it(start_server):
+    body = {"id": "a", "name": "ci", "admin": False}
+    server = start_server(
+        (502, {}, create_problem(502)), (201, {}, body), (201, {}, body | {"token": "generated"})
+    )
+    with create_scripted_client(server) as client:
+        token_hash = hashlib.sha256(client.issue_token("ci", None).token.encode()).hexdigest()
+        assert [headers["Token-Hash"] for headers in server.call_headers] == [token_hash] * 2
+        assert client.issue_token("ci", None).token == "generated"
 
 
 def test_upload_may_outlast_the_response_timeout(start_server):

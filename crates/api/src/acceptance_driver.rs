@@ -11,8 +11,7 @@ use std::{
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::Priority;
 use frostproof_replication::ProposalClass;
-use frostproof_store::CallerIdentity;
-use frostproof_store::pack_commands;
+use frostproof_store::{CallerIdentity, Command, JobRecord, TokenRecord, pack_commands};
 use tokio::{
     sync::oneshot,
     time::{Instant, sleep, timeout},
@@ -120,7 +119,7 @@ impl AcceptanceDriver {
             .and_then(|job| job.create_record(&manifest, reader, get_unix_ms()));
         let mut submission = Submission::new(
             requests,
-            (&call.caller.token, job),
+            (&call.caller.token, job.clone()),
             &manifest,
             reader,
             &self.authorizer,
@@ -140,6 +139,7 @@ impl AcceptanceDriver {
             self.start_submission(call, sender, submission);
             None
         };
+        let renewal = job.map(|job| (call.caller.token.clone(), job));
         let (driver, received_at) = (self.clone(), call.caller.received_at);
         async move {
             if let Some(read_job) = read_job {
@@ -152,6 +152,9 @@ impl AcceptanceDriver {
             if !unlisted_groups.is_empty() {
                 Box::pin(driver.confirm_unknown_groups(&mut answers, unlisted_groups, received_at))
                     .await;
+            }
+            if let Some((token, job)) = renewal {
+                Box::pin(driver.renew_job(&mut answers, &token, job)).await;
             }
             // Each rejection follows the read barrier of a look-up, or the apply of its own command.
             for problem in answers
@@ -198,6 +201,28 @@ impl AcceptanceDriver {
         // The calls that this thread has already received run first, and share the proposal.
         let driver = self.clone();
         tokio::spawn(async move { driver.update_acceptor(|_| {}) });
+    }
+
+    /// Stores the job's renewed ID token if the call has repeated a pending request of that job. Such a
+    /// repetition has no command of its own, and its request would be refused when the earlier token ends.
+    async fn renew_job(&self, answers: &mut [Answer], token: &TokenRecord, job: Arc<JobRecord>) {
+        let needs_job = |answer: &Answer| {
+            answer.as_ref().is_ok_and(|request| {
+                request.is_replayed
+                    && request.outcome.is_none()
+                    && request.header.authorization.requester_key == job.token.job_key
+                    && (request.group.requester_keys).contains(&job.token.publisher_key)
+            })
+        };
+        if !answers.iter().any(needs_job) || self.state.reader.has_job(&job) {
+            return;
+        }
+        let expiry = self.state.reader.create_command_expiry(Some(&job));
+        let command = Command::from_job(job.clone()).set_expiry(expiry);
+        if let Err(problem) = self.proposer.propose_authorized(token, command).await {
+            (answers.iter_mut().filter(|answer| needs_job(answer)))
+                .for_each(|answer| *answer = Err(problem.clone()));
+        }
     }
 
     /// Replaces `group_not_found` for each group that the cluster had used by `instant`.

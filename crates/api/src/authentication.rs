@@ -31,7 +31,7 @@ pub fn generate_token() -> String {
 /// Returns the command that makes `token` the admin token of a new cluster.
 pub fn create_admin_token_command(token: &str) -> Command {
     Command::AddToken(create_token_record(
-        token,
+        Hash::digest(token.as_bytes()),
         "admin",
         TokenScope::Admin,
         TokenLimits::default(),
@@ -40,13 +40,12 @@ pub fn create_admin_token_command(token: &str) -> Command {
 }
 
 pub(crate) fn create_token_record(
-    token: &str,
+    token_hash: Hash,
     name: &str,
     scope: TokenScope,
     limits: TokenLimits,
     created_at_unix_ms: u64,
 ) -> TokenRecord {
-    let token_hash = Hash::digest(token.as_bytes());
     TokenRecord {
         token_hash,
         id: hex::encode(&Hash::digest(&token_hash.0).0[..8]),

@@ -28,6 +28,7 @@ mod connection_monitor;
 mod context;
 mod disk_space;
 mod edition_service;
+mod expected_revision;
 mod extract;
 mod group_binding;
 mod history_relay;

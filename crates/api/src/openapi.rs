@@ -101,6 +101,7 @@ fn describe_errors(operation: &mut Value) {
             "The token or the authorization does not permit the call",
         ),
         ("404", false, "Not found"),
+        ("412", false, "The revision is not that of If-Revision"),
         ("413", false, "Over a size limit"),
         (
             "422",

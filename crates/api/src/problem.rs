@@ -49,6 +49,7 @@ pub(crate) enum ErrorCode {
     ClaimMismatch,
     IssuerUnavailable,
     PublisherNotFound,
+    RevisionChanged,
 }
 
 impl ErrorCode {
@@ -86,6 +87,7 @@ impl ErrorCode {
             | Self::PublisherNotFound
             | Self::PathNotFound => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            Self::RevisionChanged => StatusCode::PRECONDITION_FAILED,
             Self::PayloadTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::IdempotencyKeyReused | Self::PayloadNotText => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Overloaded | Self::GroupOverloaded => StatusCode::TOO_MANY_REQUESTS,

@@ -10,6 +10,7 @@ use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
     body::parse_body,
+    expected_revision::ExpectedRevision,
     jobs::{JobClass, Jobs},
     local_state::LocalState,
     problem::{ErrorCode, Problem},
@@ -110,23 +111,26 @@ pub(crate) fn create_public_shares_command(
     state: &LocalState,
     signer: &SignerEntry,
     json: &[u8],
+    expected_revision: ExpectedRevision,
 ) -> Result<Option<Command>, Problem> {
     let mut upload: PublicShares = parse_body(json)?;
     upload
         .check_origin(&signer.key)
         .map_err(Problem::from_malformed)?;
-    let mut revision = 1;
-    if let Some((stored, stored_revision)) = load_public_shares(state, &signer.key)? {
+    let (stored, stored_revision) = load_public_shares(state, &signer.key)?.unzip();
+    let stored_revision = stored_revision.unwrap_or(0);
+    if let Some(stored) = &stored {
         upload.add_earlier_shares(stored.clone());
-        if upload == stored {
-            return Ok(None);
-        }
-        revision += stored_revision;
     }
+    let is_stored = stored.as_ref() == Some(&upload);
     let manifest = state.get_manifest();
     upload
         .shares
         .retain(|id, _| manifest.get_group(id).is_none());
+    if is_stored || stored.as_ref() == Some(&upload) {
+        return Ok(None);
+    }
+    expected_revision.check_revision(stored_revision)?;
     let json = serde_json::to_vec(&upload).expect("every map has string keys");
     if json.len() > MAX_UPLOAD_BYTES {
         let detail = format!(
@@ -136,7 +140,7 @@ pub(crate) fn create_public_shares_command(
     }
     Ok(Some(Command::SavePublicShares(PublicSharesRecord {
         operator_key: signer.key,
-        revision,
+        revision: stored_revision + 1,
         json: json.into(),
     })))
 }

@@ -45,6 +45,10 @@ impl Error {
         }
     }
 
+    pub(crate) fn is_revision_changed(&self) -> bool {
+        matches!(self, Self::Rejected(problem) if problem.code == "revision_changed")
+    }
+
     /// Records that an earlier attempt may have stored the request. A gateway would replay it, unless
     /// the token has expired or was revoked meanwhile.
     pub(crate) fn mark_possibly_stored(self) -> Self {

@@ -133,6 +133,14 @@ impl Call {
         Ok(self)
     }
 
+    /// A gateway that reports no revision, as one of release 0.4.0, checks none.
+    pub fn require_revision(mut self, revision: Option<u64>) -> Self {
+        if let Some(revision) = revision {
+            self.headers.insert("if-revision", revision.into());
+        }
+        self
+    }
+
     pub fn set_body(self, body: &impl Serialize) -> Self {
         let body = serde_json::to_vec(body).expect("a request body has only string keys");
         self.set_encoded_body("application/json", body)

@@ -141,7 +141,16 @@ impl Client {
     /// Refuses the request with the code `cancelled` unless it has finished, and returns its final
     /// state. Its idempotency key stays used.
     pub async fn cancel_request(&self, id: &RequestId) -> Result<RequestStatus, Error> {
-        let call = Call::new(Method::POST, &["requests", &id.to_string(), "cancel"]);
+        #[derive(Deserialize)]
+        struct Acceptance {
+            accepted_at_unix_ms: u64,
+        }
+        // A delayed attempt must not cancel a later request that reuses the idempotency key.
+        let lookup = Call::new(Method::GET, &["requests", &id.to_string()])
+            .add_query("envelope", Some(false));
+        let request: Acceptance = self.execute_lookup(lookup).await?.parse_body()?;
+        let call = Call::new(Method::POST, &["requests", &id.to_string(), "cancel"])
+            .add_header("if-accepted-at", &request.accepted_at_unix_ms.to_string())?;
         self.execute_lookup(call.mark_idempotent())
             .await?
             .parse_body::<RequestStatus>()?
@@ -204,8 +213,8 @@ impl Client {
         self.fetch_all_pages("revoked-tokens").await
     }
 
-    /// A retry after a lost response can leave a second token of the same name, whose secret
-    /// nobody holds.
+    /// With gateways of release 0.4.0, a retry after a lost response can leave a second token of the
+    /// same name, whose secret nobody holds.
     pub async fn issue_token(&self, name: &str, scope: &TokenScope) -> Result<IssuedToken, Error> {
         self.issue_limited_token(name, scope, TokenLimits::default())
             .await
@@ -229,8 +238,23 @@ impl Client {
         if let Some(seconds) = limits.expires_in_seconds {
             body["expires_in_seconds"] = seconds.into();
         }
-        let call = Call::new(Method::POST, &["tokens"]).set_body(&body);
-        self.execute_lookup(call).await?.parse_body()
+        #[derive(Deserialize)]
+        struct Body {
+            id: String,
+            /// A gateway of release 0.4.0 ignores the hash, and generates the secret itself.
+            token: Option<String>,
+        }
+        // All attempts have the same hash, so they store one token.
+        let own_token = format!("frostproof_{}", Hash(rand::random()));
+        let call = Call::new(Method::POST, &["tokens"])
+            .add_header(
+                "token-hash",
+                &Hash::digest(own_token.as_bytes()).to_string(),
+            )?
+            .set_body(&body);
+        let Body { id, token } = self.execute_lookup(call).await?.parse_body()?;
+        let token = token.unwrap_or(own_token);
+        Ok(IssuedToken { id, token })
     }
 
     /// Succeeds if the token existed at the start of the call, and no gateway accepts it at the end.

@@ -5,7 +5,10 @@ use frostproof_protocol::{Enrollment, Hash, Name, Signature, Signed};
 use reqwest::Method;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Client, Error, http::Call};
+use crate::{
+    Client, Error,
+    http::{Call, compute_deadline},
+};
 
 /// Covers the validation of a manifest whose groups are all new.
 const PUBLICATION_WAIT_SECONDS: u64 = 10;
@@ -117,8 +120,29 @@ impl Client {
     }
 
     pub async fn upload_public_shares(&self, public_shares: &impl Serialize) -> Result<(), Error> {
-        let call = Call::new(Method::POST, &["signer", "public-shares"]).set_body(public_shares);
-        self.execute_lookup(call.mark_idempotent()).await.map(drop)
+        let deadline = compute_deadline(self.lookup_timeout);
+        loop {
+            let call = Call::new(Method::POST, &["signer", "public-shares"])
+                .require_revision(self.get_public_shares_revision().await?)
+                .set_body(public_shares);
+            match (self.gateways.execute(&call.mark_idempotent(), deadline)).await {
+                // Another upload was stored meanwhile, and this one adds to it.
+                Err(error) if error.is_revision_changed() => {}
+                result => return result.map(drop),
+            }
+        }
+    }
+
+    /// Returns `None` from a gateway of release 0.4.0.
+    async fn get_public_shares_revision(&self) -> Result<Option<u64>, Error> {
+        #[derive(Deserialize)]
+        struct Body {
+            revision: u64,
+        }
+        match self.fetch(&["signer", "public-shares", "revision"]).await {
+            Err(Error::Rejected(problem)) if problem.code == "path_not_found" => Ok(None),
+            result => Ok(Some(result?.parse_body::<Body>()?.revision)),
+        }
     }
 
     pub async fn upload_enrollment(&self, enrollment: &Signed<Enrollment>) -> Result<(), Error> {

@@ -1,6 +1,6 @@
 //! Managing trusted publishers, with the admin token.
 
-use frostproof_protocol::{Claims, Name, PublicKey, PublisherRule};
+use frostproof_protocol::{Claims, Hash, Name, PublicKey, PublisherRule};
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -33,7 +33,8 @@ impl Publisher {
 }
 
 impl Client {
-    /// `None` grants all groups. A retry after a lost response can leave two equal publishers.
+    /// `None` grants all groups. With gateways of release 0.4.0, a retry after a lost response can leave
+    /// two equal publishers.
     pub async fn add_publisher(
         &self,
         name: &Name,
@@ -42,7 +43,9 @@ impl Client {
     ) -> Result<Publisher, Error> {
         let mut body = json!(rule);
         (body["name"], body["groups"]) = (json!(name), json!(groups));
-        let call = Call::new(Method::POST, &["publishers"]).set_body(&body);
+        let call = Call::new(Method::POST, &["publishers"])
+            .add_header("idempotency-key", &Hash(rand::random()).to_string())?
+            .set_body(&body);
         let publisher: Publisher = self.execute_lookup(call).await?.parse_body()?;
         match publisher.requester_key == rule.compute_requester_key() {
             true => Ok(publisher),

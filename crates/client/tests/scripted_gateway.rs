@@ -402,6 +402,7 @@ async fn response_about_another_request_is_an_error() {
         let (url, _) = start_gateway(move |call, _| {
             let mut body = create_signed_body(b"a");
             body[field] = "other".into();
+            body["accepted_at_unix_ms"] = 1.into();
             create_response(match call.uri.path() {
                 "/v1/batches" => json!({"status": 200, "results": [body]}),
                 _ => body,
@@ -916,4 +917,109 @@ async fn endless_sequence_is_read_within_a_window_and_passes_a_group_that_cannot
         "{results:?}"
     );
     assert!(read_count.into_inner() <= 129_000);
+}
+
+/// Returns the value of a header in each call that has it.
+fn list_header_values(log: &CallLog, name: &str) -> Vec<String> {
+    let log = log.lock().unwrap();
+    let values = log.iter().filter_map(|call| call.headers.get(name));
+    Vec::from_iter(values.map(|value| value.to_str().unwrap().to_owned()))
+}
+
+/// Starts a gateway that answers its calls with `bodies`, in order.
+async fn start_gateway_with_bodies(bodies: Vec<Value>) -> (Client, CallLog) {
+    let (url, log) = start_gateway(move |_, index| create_response(bodies[index].clone())).await;
+    (create_client(&[&url]), log)
+}
+
+#[tokio::test]
+async fn retention_call_names_its_revision_and_replaces_no_concurrent_period() {
+    let create_body = |revision: Option<u64>, period: u64, configured: u64| {
+        json!({"status": 200, "revision": revision, "period_seconds": period, "set_by_admin": true,
+               "configured_seconds": {"gateway-0": configured}})
+    };
+    let initial = create_body(Some(7), 60, 1);
+    let changed = json!({"status": 412, "code": "revision_changed"});
+    let stored = create_body(Some(9), 90, 2);
+    for (later_bodies, expected_revisions, is_set) in [
+        (vec![create_body(Some(8), 90, 1)], vec!["7"], true),
+        (vec![create_body(Some(8), 30, 2)], vec!["7"], false),
+        (
+            vec![create_body(Some(8), 60, 2), stored],
+            vec!["7", "8"],
+            true,
+        ),
+    ] {
+        let bodies = [vec![initial.clone(), changed.clone()], later_bodies].concat();
+        let (client, log) = start_gateway_with_bodies(bodies).await;
+        assert_eq!(client.set_retention(Some(90)).await.is_ok(), is_set);
+        assert_eq!(list_header_values(&log, "if-revision"), expected_revisions);
+    }
+    let (client, log) = start_gateway_with_bodies(vec![create_body(None, 90, 1); 2]).await;
+    client.set_retention(Some(90)).await.unwrap();
+    assert_eq!(list_header_values(&log, "if-revision"), [""; 0]);
+}
+
+#[tokio::test]
+async fn upload_names_the_revision_if_the_gateway_has_one() {
+    let create_revision = |revision| json!({"status": 200, "revision": revision});
+    let create_problem = |status, code| json!({"status": status, "code": code});
+    let (changed, unknown_path) = (
+        create_problem(412, "revision_changed"),
+        create_problem(404, "path_not_found"),
+    );
+    for (mut bodies, expected_revisions) in [
+        (
+            vec![create_revision(1), changed, create_revision(2)],
+            vec!["1", "2"],
+        ),
+        (vec![unknown_path], vec![]),
+    ] {
+        bodies.push(json!({"status": 200}));
+        let (client, log) = start_gateway_with_bodies(bodies).await;
+        client.upload_public_shares(&json!({})).await.unwrap();
+        assert_eq!(list_header_values(&log, "if-revision"), expected_revisions);
+    }
+}
+
+#[tokio::test]
+async fn cancellation_names_the_time_of_acceptance() {
+    let mut body = create_signed_body(b"a");
+    body["accepted_at_unix_ms"] = 1234.into();
+    let (client, log) = start_gateway_with_bodies(vec![body; 2]).await;
+    client.cancel_request(&REQUEST_ID).await.unwrap();
+    assert_eq!(list_header_values(&log, "if-accepted-at"), ["1234"]);
+}
+
+#[tokio::test]
+async fn attempts_to_issue_a_token_share_its_hash_unless_the_gateway_generates_it() {
+    let (client, log) = start_gateway_with_bodies(vec![
+        create_problem_body(502),
+        json!({"status": 201, "id": "a"}),
+        json!({"status": 201, "id": "b", "token": "generated"}),
+    ])
+    .await;
+    let issue_token = async || client.issue_token("ci", &TokenScope::Admin).await.unwrap();
+    let hash = frostproof_protocol::Hash::digest(issue_token().await.token.as_bytes()).to_string();
+    assert_eq!(list_header_values(&log, "token-hash"), [&*hash; 2]);
+    assert_eq!(issue_token().await.token, "generated");
+}
+
+#[tokio::test]
+async fn attempts_to_add_a_publisher_share_a_key_that_no_other_call_has() {
+    let bodies = [502, 403, 403].map(create_problem_body);
+    let (client, log) = start_gateway_with_bodies(bodies.into()).await;
+    let rule = frostproof_protocol::PublisherRule {
+        issuer: "https://issuer.invalid".to_owned(),
+        claims: Default::default(),
+        authorization_seconds: 1,
+    };
+    for _ in 0..2 {
+        (client
+            .add_publisher(&"ci".parse().unwrap(), None, &rule)
+            .await)
+            .unwrap_err();
+    }
+    let keys = list_header_values(&log, "idempotency-key");
+    assert!(keys[0] == keys[1] && keys[1] != keys[2], "{keys:?}");
 }

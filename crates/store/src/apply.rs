@@ -44,6 +44,15 @@ impl Applier<'_> {
                     false => Ok(Response::Unauthorized),
                 };
             }
+            Command::UnlessExpired { expiry, command } => {
+                let running_ms = self.running_time.running_ms;
+                let has_expired = self.totals.pruned_count > expiry.sequence
+                    || (expiry.running_ms).is_some_and(|end_ms| end_ms <= running_ms);
+                return match has_expired {
+                    true => Ok(Response::Unchanged),
+                    false => self.apply(*command),
+                };
+            }
             Command::Finish {
                 request_id,
                 outcome,

@@ -11,13 +11,15 @@ use frostproof_protocol::{
 use crate::{
     CaseAnswers, CaseKey, CaseRecord, JobRecord, LocalRunningTime, MemberKey, Outcome,
     PublicSharesRecord, PublicationId, RecordChange, Request, RequestOrigin, RetentionPolicy,
-    SpareReport, TokenRecord, keys::encode_value,
+    SpareReport, StoreReader, TokenRecord, keys::encode_value,
 };
 
 /// The newest command version. Version 1 ends with [`Command::Prune`], and version 2 with
 /// [`Command::SaveEnrollment`]. Propose a variant only once
-/// [`StoreReader::get_command_version`](crate::StoreReader::get_command_version) has reached its version.
+/// [`StoreReader::get_command_version`] has reached its version.
 pub const COMMAND_VERSION: u32 = frostproof_replication::FEATURE_VERSION;
+/// The command version of [`Command::UnlessExpired`].
+const EXPIRY_COMMAND_VERSION: u32 = 5;
 
 /// The variant index is the format version of a log entry: add variants, never change one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -174,6 +176,21 @@ pub enum Command {
         unix_ms: u64,
         reports: Vec<SpareReport>,
     },
+    /// Applies `command` unless `expiry` has passed. Needs version 5.
+    UnlessExpired {
+        expiry: CommandExpiry,
+        command: Box<Command>,
+    },
+}
+
+/// A stored request or job makes a second copy of its command ineffective, but only until it is
+/// deleted. A command must therefore expire before the deletion of anything that it can have stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CommandExpiry {
+    /// The command expires when retention deletes the request at this sequence.
+    pub sequence: u64,
+    /// It also expires when the running time reaches this value.
+    pub running_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -196,8 +213,46 @@ impl Command {
         }
     }
 
+    /// `expiry` is the result of [`StoreReader::create_command_expiry`].
+    pub fn set_expiry(self, expiry: Option<CommandExpiry>) -> Self {
+        match expiry {
+            Some(expiry) => Self::UnlessExpired {
+                expiry,
+                command: Box::new(self),
+            },
+            None => self,
+        }
+    }
+
+    /// Returns a command that stores `job` and changes no request.
+    pub fn from_job(job: Arc<JobRecord>) -> Self {
+        let empty_tick = Self::Tick {
+            expected_running_ms: 0,
+            elapsed_ms: 0,
+            unix_ms: 0,
+        };
+        Self::WithJob {
+            job,
+            command: Box::new(empty_tick),
+        }
+    }
+
     pub fn encode(&self) -> Bytes {
         encode_value(self)
+    }
+}
+
+impl StoreReader {
+    /// Returns the expiry of a command that stores a request of `job`, or `None` until all gateways
+    /// know it. Call it before looking for a stored request with the same id.
+    pub fn create_command_expiry(&self, job: Option<&JobRecord>) -> Option<CommandExpiry> {
+        let working_set = self.lock();
+        let running_ms = working_set.running_time.running_ms;
+        (working_set.command_version >= EXPIRY_COMMAND_VERSION).then(|| CommandExpiry {
+            // A request that is pending or not yet stored has at least this sequence.
+            sequence: working_set.get_first_pending_sequence(),
+            running_ms: job.map(|job| running_ms.saturating_add(job.lifetime_ms)),
+        })
     }
 }
 

@@ -1,5 +1,8 @@
 """The calls of docs/api.md."""
 
+import hashlib
+import json
+import secrets
 import time
 from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
@@ -206,7 +209,11 @@ class Client:
 
     def cancel_request(self, request_id: str) -> RequestStatus:
         """Refuse the request as `cancelled` unless it has finished, and return its final state."""
-        call = Call("POST", ["requests", request_id, "cancel"], is_idempotent=True)
+        # A delayed attempt must not cancel a later request that reuses the idempotency key.
+        lookup = Call("GET", ["requests", request_id], {"envelope": "false"})
+        request = _parse_request_status(request_id, self._execute_call(lookup))
+        headers = {"If-Accepted-At": str(request.accepted_at_unix_ms)}
+        call = Call("POST", ["requests", request_id, "cancel"], headers=headers, is_idempotent=True)
         return _parse_request_status(request_id, self._execute_call(call))
 
     def get_evidence_bundle(self, evidence_id: str) -> bytes:
@@ -292,13 +299,19 @@ class Client:
     ) -> IssuedToken:
         """Issue a token for `groups`, or for all groups if that is `None`.
 
-        A retry after a lost response leaves a second token of that `name`, which nobody holds.
+        With gateways of release 0.4.0, a retry after a lost response leaves a second token of that
+        `name`, which nobody holds.
         """
         body: dict[str, object] = {"name": name, "groups": groups, "admin": admin}
         if read_only or expires_in_seconds is not None:
             body |= {"read_only": read_only, "expires_in_seconds": expires_in_seconds}
-        call = Call("POST", ["tokens"], body=body)
-        return parse_body(IssuedToken, self._execute_call(call))
+        # All attempts have the same hash, so they store one token.
+        own_token = f"frostproof_{secrets.token_hex(32)}"
+        headers = {"Token-Hash": hashlib.sha256(own_token.encode()).hexdigest()}
+        call = Call("POST", ["tokens"], body=body, headers=headers)
+        fields = parse_body(Token, self._execute_call(call)).model_dump()
+        # A gateway of release 0.4.0 ignores the hash, and generates the secret itself.
+        return parse_body(IssuedToken, json.dumps({"token": own_token} | fields).encode())
 
     def revoke_token(self, token_id: str) -> None:
         """Succeed if the token existed at the start, and no gateway accepts it at the end."""

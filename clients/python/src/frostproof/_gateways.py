@@ -53,6 +53,7 @@ class Call:
     """The segments after /v1, not percent-encoded."""
     query: Mapping[str, str | int | None] = field(default_factory=dict)
     body: object = None
+    headers: Mapping[str, str] = field(default_factory=dict)
     is_long_poll: bool = False
     is_backfill: bool = False
     is_idempotent: bool = False
@@ -278,6 +279,7 @@ class Gateways:
         )
         url = "/".join([self._urls[index], "v1", *map(_encode_path_segment, call.path)])
         headers = {"Content-Type": "application/json"} if body else {}
+        headers |= call.headers
         if call.is_submission and (round_trips := self.health.format_round_trips()):
             headers["Frostproof-Round-Trips-Ms"] = round_trips
         if self.job_identity is not None:

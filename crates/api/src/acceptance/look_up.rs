@@ -4,11 +4,11 @@
 use std::mem;
 
 use frostproof_protocol::{Hash, Manifest, Priority, RequestId};
-use frostproof_store::{RequestHeader, RequestOrigin, RequestStatus, StoreReader};
+use frostproof_store::{GroupBinding, RequestHeader, RequestOrigin, RequestStatus, StoreReader};
 
 use super::{Acknowledged, Answer, calls::AnswerSlot};
 use crate::{
-    group_binding::resolve_request_group,
+    group_binding::{create_mismatch_problem, resolve_request_group},
     problem::{ErrorCode, Problem},
 };
 
@@ -212,8 +212,15 @@ impl WaitingRequest {
                 token_check?;
                 acknowledge_replay(stored, self.statement_hash, manifest)
             }
-            (None, _) => {
+            (None, proposed) => {
                 token_check?;
+                if let Some((header, origin)) = proposed
+                    && let Some(GroupBinding::Descriptor(bound_hash)) =
+                        reader.get_group_binding(&header.group)
+                    && bound_hash != origin.descriptor_hash
+                {
+                    return Err(create_mismatch_problem(&header.group));
+                }
                 let detail =
                     "the request with this idempotency key was rejected or deleted during the call";
                 Err((self.rejection.as_deref().cloned())

@@ -39,7 +39,7 @@ pub use self::{
     submission::{Authorizer, Submission},
 };
 pub use crate::limits::CallSize;
-use crate::{AdmissionLimits, group_binding::create_mismatch_problem, problem::Problem};
+use crate::{AdmissionLimits, problem::Problem};
 
 /// How often blocked backfill is offered again. The pending requests last far longer.
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(5);
@@ -350,8 +350,8 @@ impl<Call> Acceptor<Call> {
                 return self.calls.set_answer(first.slot, Ok(Box::new(request)));
             }
             // Each may be the response to a second copy of the command.
-            Response::Unchanged => None,
-            Response::Conflict => Some(create_mismatch_problem(&header.group)),
+            // Only the look-up can tell the two causes of a conflict apart.
+            Response::Unchanged | Response::Conflict => None,
             Response::Unauthorized => Some(Problem::from_revoked_token()),
         };
         first.rejection = rejection.map(Box::new);

@@ -4,7 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use frostproof_flow::{FairQueue, PAUSE_FACTOR, ROUND_COST, SizeClass, WINDOW_BYTES, compute_cost};
 use frostproof_protocol::{Group, Hash, Name, Priority};
-use frostproof_store::{Command, JobRecord, Request, RequestHeader, RequestOrigin, StoreReader};
+use frostproof_store::{
+    Command, CommandExpiry, JobRecord, Request, RequestHeader, RequestOrigin, StoreReader,
+};
 
 use super::{
     Authorizer,
@@ -96,6 +98,7 @@ pub(super) struct ProposedRequest {
     token_hash: Hash,
     /// Set if this command must store the job.
     job: Option<Arc<JobRecord>>,
+    expiry: Option<CommandExpiry>,
 }
 
 impl ProposalQueue {
@@ -204,6 +207,7 @@ impl Proposal {
                 token,
                 caller,
                 job,
+                expiry,
                 call_id,
                 accepted_at_unix_ms,
                 ..
@@ -229,6 +233,7 @@ impl Proposal {
             });
             ProposedRequest {
                 job,
+                expiry,
                 request: Arc::new(Request {
                     header,
                     statement: fields.statement,
@@ -278,7 +283,7 @@ impl AuthorizedProposal {
                     command: Box::new(command),
                 };
             }
-            command.require_token(proposed.token_hash)
+            (command.set_expiry(proposed.expiry)).require_token(proposed.token_hash)
         })
     }
 }

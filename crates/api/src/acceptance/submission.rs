@@ -8,7 +8,9 @@ use frostproof_protocol::{
     PublicKey, RequestId, RequesterSignature, Signature, SigningKey, get_public_key,
     verify_signature,
 };
-use frostproof_store::{CallerIdentity, JobRecord, StoreReader, TokenRecord, derive_request_id};
+use frostproof_store::{
+    CallerIdentity, CommandExpiry, JobRecord, StoreReader, TokenRecord, derive_request_id,
+};
 use rand::{Rng, RngExt};
 
 use super::look_up::WaitingRequest;
@@ -55,6 +57,7 @@ pub(super) struct ValidRequest {
     pub caller: Option<Arc<CallerIdentity>>,
     /// Set if its key has signed `fields.authorization`.
     pub job: Option<Arc<JobRecord>>,
+    pub expiry: Option<CommandExpiry>,
     pub call_id: u64,
     pub accepted_at_unix_ms: u64,
 }
@@ -110,6 +113,7 @@ impl Submission {
     ) -> Self {
         let mut last_check: Option<GroupCheck> = None;
         let mut call_id: u64 = rng.random();
+        let expiry = reader.create_command_expiry(job.as_deref());
         let check_request = |fields: Result<NewRequest, Problem>| {
             let mut fields = fields?;
             // An invalid name can fill the whole body, so it is not copied.
@@ -154,6 +158,7 @@ impl Submission {
                     token: token.clone(),
                     caller: None,
                     job,
+                    expiry,
                     call_id,
                     accepted_at_unix_ms: unix_ms,
                 })

@@ -2,23 +2,32 @@
 
 use std::sync::Arc;
 
-use axum::{Json, body::Body, extract::State, http::StatusCode};
+use axum::{
+    Json,
+    body::Body,
+    extract::State,
+    http::{HeaderMap, StatusCode},
+};
 use frostproof_node::get_unix_ms;
 use frostproof_oidc::validate_rule;
-use frostproof_protocol::{Claims, Name, PublisherRule};
+use frostproof_protocol::{Claims, Hash, Name, PublisherRule};
 use frostproof_store::{Command, TokenLimits, TokenRecord, TokenScope};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{page::Page, tokens::resolve_groups};
+use super::{
+    page::Page,
+    submit::parse_idempotency_key,
+    tokens::{add_record_once, resolve_groups},
+};
 use crate::{
-    authentication::{Admin, create_token_record, generate_token},
+    authentication::{Admin, Caller, create_token_record},
     body::{BodyReader, parse_body},
     extract::{PageQuery, Path, Query},
     local_state::LocalState,
     problem::{ErrorCode, Problem},
     proposer::Proposer,
-    request_body::validate_integer,
+    request_body::{validate_integer, validate_label},
 };
 
 const MAX_BODY_BYTES: usize = 1 << 20;
@@ -109,20 +118,37 @@ fn check_shadowing(
     })
 }
 
+/// Returns the hash under which the call's publisher is stored. No bearer token has this hash, since a
+/// header cannot contain the zero byte of its preimage. So only an ID token leads to the record.
+fn derive_record_hash(caller: &Caller, idempotency_key: Option<String>) -> Hash {
+    let key = idempotency_key.map_or_else(|| rand::random::<[u8; 32]>().into(), String::into_bytes);
+    let tag = b"frostproof/v1/publisher-call\0";
+    Hash::digest(&[tag, &caller.token.token_hash.0[..], &key].concat())
+}
+
 /// Add a trusted publisher
 ///
 /// Its CI jobs then use their ID tokens as bearer tokens.
 #[utoipa::path(
     post, path = "/v1/publishers", tag = "tokens", request_body = NewPublisher,
-    responses((status = 201, description = "The publisher", body = PublisherView), (status = 403), (status = 404), (status = 413)),
+    params(
+        ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 512,
+            description = "Scoped to the admin token. A retry with the same key adds no second publisher, even after a removal."),
+    ),
+    responses((status = 201, description = "The publisher", body = PublisherView), (status = 403), (status = 404), (status = 413), (status = 422)),
 )]
 pub(super) async fn add_publisher(
     State(state): State<Arc<LocalState>>,
     State(proposer): State<Arc<Proposer>>,
     State(bodies): State<Arc<BodyReader>>,
     Admin(caller): Admin,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<(StatusCode, Json<PublisherView>), Problem> {
+    let idempotency_key = parse_idempotency_key(&headers)?;
+    if let Some(key) = &idempotency_key {
+        validate_label("Idempotency-Key", key)?;
+    }
     let (bytes, _body_permit) = bodies.read_body(&caller, body, MAX_BODY_BYTES).await?;
     let request: NewPublisher = parse_body(&bytes)?;
     let rule = PublisherRule {
@@ -145,19 +171,19 @@ pub(super) async fn add_publisher(
         groups: resolve_groups(&state, &caller, request.groups.as_deref()).await?,
         rule: Box::new(rule.clone()),
     };
-    check_shadowing(&state, &rule, &scope)?;
-    // The secret is discarded, so only an ID token leads to the record.
+    let record_hash = derive_record_hash(&caller, idempotency_key);
+    if state.reader.get_token(&record_hash).is_none() {
+        check_shadowing(&state, &rule, &scope)?;
+    }
     let record = create_token_record(
-        &generate_token(),
+        record_hash,
         &request.name,
         scope,
         TokenLimits::default(),
         get_unix_ms(),
     );
+    let record = add_record_once(&state, &proposer, &caller, record).await?;
     let view = PublisherView::from_record(&record).expect("it has a rule");
-    proposer
-        .propose_authorized(&caller.token, Command::AddToken(record))
-        .await?;
     tracing::info!(
         token_id = view.id,
         name = view.name,

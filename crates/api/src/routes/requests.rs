@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::{
     Json,
     extract::State,
+    http::HeaderMap,
     response::{IntoResponse, Response},
 };
 use frostproof_node::get_unix_ms;
@@ -17,7 +18,7 @@ use utoipa::ToSchema;
 use crate::{
     acceptance::Acknowledged,
     authentication::Caller,
-    extract::{Path, Query, WaitQuery},
+    extract::{Path, Query, WaitQuery, parse_header},
     group_binding::resolve_request_group,
     jobs::Jobs,
     local_state::LocalState,
@@ -26,6 +27,9 @@ use crate::{
     proposer::Proposer,
     request_view::RequestView,
 };
+
+/// Identifies one use of an id, since retention frees an id that is derived from an idempotency key.
+const ACCEPTANCE_TIME_FIELD: &str = "If-Accepted-At";
 
 fn create_not_found(id: &str) -> Problem {
     Problem::new(
@@ -122,7 +126,12 @@ async fn build_response(
 ///
 /// A pending request is refused with the code `cancelled`, and a finished one is returned unchanged.
 #[utoipa::path(
-    post, path = "/v1/requests/{id}/cancel", tag = "requests", params(("id" = String, Path)),
+    post, path = "/v1/requests/{id}/cancel", tag = "requests",
+    params(
+        ("id" = String, Path),
+        ("If-Accepted-At" = Option<u64>, Header, nullable = false,
+            description = "The request's `accepted_at_unix_ms`. Without it, a delayed call can cancel a later request with the same idempotency key."),
+    ),
     responses(
         (status = 200, description = "Signed before the cancellation", body = RequestView),
         (status = 409, description = "Refused", body = RequestView, content_type = "application/problem+json"),
@@ -135,8 +144,16 @@ pub(super) async fn cancel_request(
     State(proposer): State<Arc<Proposer>>,
     mut caller: Caller,
     Path(id): Path<String>,
+    headers: HeaderMap,
 ) -> Result<Response, Problem> {
+    let expected_unix_ms: Option<u64> = parse_header(&headers, ACCEPTANCE_TIME_FIELD)?;
     let mut stored = load_request(&state, &caller, &id).await?;
+    if let Some(unix_ms) = expected_unix_ms
+        && unix_ms != stored.header.accepted_at_unix_ms
+    {
+        let detail = format!("no request has the id {id:?} and the accepted_at_unix_ms {unix_ms}");
+        return Err(Problem::new(ErrorCode::RequestNotFound, detail));
+    }
     let sequence = stored.sequence;
     if stored.outcome.is_none() {
         let result = RequestResult::Refused {

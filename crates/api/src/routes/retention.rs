@@ -5,12 +5,12 @@ use std::{collections::BTreeMap, num::NonZeroU64, sync::Arc};
 use axum::{Json, body::Body, extract::State};
 use frostproof_store::{Command, Response, RetentionPolicy};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 use utoipa::ToSchema;
 
 use crate::{
     authentication::Admin,
     body::{BodyReader, parse_body},
+    expected_revision::ExpectedRevision,
     local_state::LocalState,
     problem::Problem,
     proposer::Proposer,
@@ -18,7 +18,6 @@ use crate::{
 };
 
 const MAX_BODY_BYTES: usize = 1024;
-const MAX_ATTEMPT_COUNT: usize = 5;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, expecting = "a JSON object")]
@@ -37,6 +36,8 @@ pub(super) struct Retention {
     set_by_admin: bool,
     /// The `retention_days` of each gateway, in seconds, by its name.
     configured_seconds: BTreeMap<String, Option<u64>>,
+    /// Increases with each change, for the header `If-Revision`.
+    revision: u64,
 }
 
 impl Retention {
@@ -50,6 +51,7 @@ impl Retention {
             period_seconds: policy.get_period(&manifest).map(NonZeroU64::get),
             set_by_admin: policy.admin_period.is_some(),
             configured_seconds: settings.collect(),
+            revision: policy.revision,
         }
     }
 }
@@ -81,32 +83,39 @@ pub(super) async fn get_retention(
 /// It replaces the gateways' `retention_days`, and also applies to the requests that have finished.
 #[utoipa::path(
     put, path = "/v1/retention", tag = "retention", request_body = NewRetention,
-    responses((status = 200, description = "The period in force", body = Retention), (status = 403), (status = 413)),
+    params(
+        ("If-Revision" = Option<u64>, Header, nullable = false,
+            description = "The `revision` that this call replaces. Without it, a delayed call can replace a later period."),
+    ),
+    responses((status = 200, description = "The period in force", body = Retention), (status = 403), (status = 412), (status = 413)),
 )]
 pub(super) async fn set_retention(
     State(state): State<Arc<LocalState>>,
     State(proposer): State<Arc<Proposer>>,
     State(bodies): State<Arc<BodyReader>>,
     Admin(caller): Admin,
+    expected_revision: ExpectedRevision,
     body: Body,
 ) -> Result<Json<Retention>, Problem> {
+    // Before the body, which can be delayed too.
+    let stored_policy = read_policy(&state)?;
     let (bytes, _body_permit) = bodies.read_body(&caller, body, MAX_BODY_BYTES).await?;
     let request: NewRetention = parse_body(&bytes)?;
     let period = (request.period_seconds)
         .map(|seconds| validate_integer("period_seconds", seconds, u32::MAX.into()))
         .transpose()?
         .map(|seconds| NonZeroU64::new(seconds).expect("the minimum is 1"));
-    for _ in 0..MAX_ATTEMPT_COUNT {
-        state.barrier.synchronize(Instant::now()).await?;
-        let policy = read_policy(&state)?.with_admin_period(period);
-        let command = Command::SetRetention(policy.clone());
-        if proposer.propose_authorized(&caller.token, command).await? != Response::Conflict {
-            let admin_token_id = &caller.token.id;
-            tracing::info!(period_seconds = ?period, admin_token_id, "set the retention period");
-            return Ok(Json(Retention::new(&policy, &state)));
-        }
+    expected_revision.check_revision(stored_policy.revision)?;
+    let policy = stored_policy.with_admin_period(period);
+    let command = Command::SetRetention(policy.clone());
+    // The conflict may be that of the command's second copy, so the outcome is unknown. Another
+    // proposal could replace the period of a call that began after the client abandoned this one.
+    if proposer.propose_authorized(&caller.token, command).await? == Response::Conflict {
+        return Err(Problem::from_unavailable(
+            "the retention policy was changed concurrently",
+        ));
     }
-    Err(Problem::from_unavailable(
-        "the retention policy was changed concurrently",
-    ))
+    let admin_token_id = &caller.token.id;
+    tracing::info!(period_seconds = ?period, admin_token_id, "set the retention period");
+    Ok(Json(Retention::new(&policy, &state)))
 }

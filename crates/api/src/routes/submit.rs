@@ -138,7 +138,7 @@ async fn process_request(
         .await)
 }
 
-fn parse_idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
+pub(super) fn parse_idempotency_key(headers: &HeaderMap) -> Result<Option<String>, Problem> {
     let mut values = headers.get_all("idempotency-key").iter();
     match (values.next(), values.next()) {
         (None, _) => Ok(None),

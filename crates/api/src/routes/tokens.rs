@@ -6,21 +6,21 @@ use axum::{
     Json,
     body::Body,
     extract::State,
-    http::{StatusCode, header},
+    http::{HeaderMap, StatusCode, header},
     response::{IntoResponse, Response},
 };
 use frostproof_node::get_unix_ms;
-use frostproof_protocol::Name;
+use frostproof_protocol::{Hash, Name};
 use frostproof_store::{Command, TokenLimits, TokenRecord, TokenScope};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
 use super::page::Page;
 use crate::{
     authentication::{Admin, Caller, create_token_record, generate_token},
     body::{BodyReader, parse_body},
-    extract::{PageQuery, Path, Query},
+    extract::{PageQuery, Path, Query, parse_header},
     jobs::Jobs,
     local_state::LocalState,
     problem::{ErrorCode, Problem},
@@ -29,6 +29,8 @@ use crate::{
 };
 
 const MAX_TOKEN_BODY_BYTES: usize = 1 << 20;
+/// A header, since release 0.4.0 rejects an unknown field.
+const TOKEN_HASH_FIELD: &str = "Token-Hash";
 /// A gateway of release 0.3.0 trusts its token table for 1 s. The margin covers clock rates.
 const LEGACY_LEASE_DURATION: Duration = Duration::from_millis(1050);
 
@@ -70,8 +72,10 @@ pub(super) struct TokenView {
 
 #[derive(Serialize, ToSchema)]
 struct IssuedToken {
-    /// The secret. Only its hash is stored, so it cannot be shown again.
-    token: String,
+    /// The secret. Only its hash is stored, so it cannot be shown again. Absent if the call has `Token-Hash`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    token: Option<String>,
     #[serde(flatten)]
     view: TokenView,
 }
@@ -129,18 +133,70 @@ pub(super) async fn resolve_groups(
     }
 }
 
+/// Stores `record` unless a record with its hash was ever stored, and returns the stored one. So a
+/// repeated call has no effect if it yields the same hash, even after the record's revocation.
+pub(super) async fn add_record_once(
+    state: &LocalState,
+    proposer: &Proposer,
+    caller: &Caller,
+    record: TokenRecord,
+) -> Result<Arc<TokenRecord>, Problem> {
+    let command = Command::AddToken(record.clone());
+    if proposer.propose_authorized(&caller.token, command).await?
+        == frostproof_store::Response::Applied
+    {
+        return Ok(Arc::new(record));
+    }
+    state.barrier.synchronize(Instant::now()).await?;
+    let id = &record.id;
+    let Some(stored) = state.reader.get_token(&record.token_hash) else {
+        let code = match record.scope.get_rule() {
+            Some(_) => ErrorCode::PublisherNotFound,
+            None => ErrorCode::TokenNotFound,
+        };
+        let detail = format!("an earlier attempt of this call stored {id}, which is now revoked");
+        return Err(Problem::new(code, detail));
+    };
+    let get_limits = |record: &TokenRecord| {
+        let lifetime_ms = (record.limits.expires_at_unix_ms)
+            .map(|unix_ms| unix_ms.saturating_sub(record.created_at_unix_ms));
+        (record.limits.is_read_only, lifetime_ms)
+    };
+    if stored.name != record.name
+        || stored.scope != record.scope
+        || get_limits(&stored) != get_limits(&record)
+    {
+        let detail = format!("an earlier call stored {id} with different content");
+        return Err(Problem::new(ErrorCode::IdempotencyKeyReused, detail));
+    }
+    Ok(stored)
+}
+
 /// Issue a token
 #[utoipa::path(
     post, path = "/v1/tokens", tag = "tokens", request_body = NewToken,
-    responses((status = 201, description = "The token", body = IssuedToken), (status = 403), (status = 404), (status = 413)),
+    params(
+        ("Token-Hash" = Option<String>, Header, nullable = false, pattern = "^[0-9a-fA-F]{64}$",
+            description = "The SHA-256 of a secret that the caller has generated. A retry with the same hash returns the same token."),
+    ),
+    responses((status = 201, description = "The token", body = IssuedToken), (status = 403), (status = 404), (status = 413), (status = 422)),
 )]
 pub(super) async fn create_token(
     State(state): State<Arc<LocalState>>,
     State(proposer): State<Arc<Proposer>>,
     State(bodies): State<Arc<BodyReader>>,
     Admin(caller): Admin,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse, Problem> {
+    let (token, token_hash) = match parse_header(&headers, TOKEN_HASH_FIELD)? {
+        Some(token_hash) => (None, token_hash),
+        None => {
+            let token = generate_token();
+            let token_hash = Hash::digest(token.as_bytes());
+            (Some(token), token_hash)
+        }
+    };
     let (bytes, _body_permit) = bodies
         .read_body(&caller, body, MAX_TOKEN_BODY_BYTES)
         .await?;
@@ -154,18 +210,14 @@ pub(super) async fn create_token(
         is_read_only: request.read_only,
         expires_at_unix_ms: lifetime_seconds.map(|seconds| created_at_unix_ms + 1000 * seconds),
     };
-    let token = generate_token();
     let record = create_token_record(
-        &token,
+        token_hash,
         &request.name,
         resolve_scope(&state, &caller, &request).await?,
         limits,
         created_at_unix_ms,
     );
-    let view = TokenView::from(&record);
-    proposer
-        .propose_authorized(&caller.token, Command::AddToken(record))
-        .await?;
+    let view = TokenView::from(&*add_record_once(&state, &proposer, &caller, record).await?);
     tracing::info!(token_id = view.id, name = ?view.name, admin_token_id = caller.token.id, "issued a token");
     Ok((
         StatusCode::CREATED,

@@ -3,6 +3,7 @@
 use std::{convert::Infallible, sync::Arc};
 
 use axum::{
+    Json,
     body::{Body, Bytes},
     extract::{FromRef, FromRequestParts, State},
     http::{HeaderMap, StatusCode, header, request::Parts},
@@ -12,13 +13,17 @@ use frostproof_distribution::Publisher;
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{Hash, Manifest, Record, SignerEntry};
 use frostproof_provision::verify_signer_token;
+use serde::Serialize;
 use tokio::time::Instant;
+use utoipa::ToSchema;
 
 use crate::{
     authentication::{Authenticator, Caller, parse_bearer_token},
     body::{BodyReader, parse_body},
     call_memory::UnreadBody,
+    expected_revision::ExpectedRevision,
     extract::parse_header,
+    jobs::{JobClass, Jobs},
     local_state::LocalState,
     memory_budget::MemoryPermit,
     problem::{ErrorCode, Problem},
@@ -142,24 +147,53 @@ pub(super) async fn get_signer_manifest(
     Ok(([(header::CONTENT_TYPE, "application/json")], json).into_response())
 }
 
+#[derive(Serialize, ToSchema)]
+pub(super) struct PublicSharesRevision {
+    /// Increases with each change, for the header `If-Revision`. It is 0 before the first upload.
+    revision: u64,
+}
+
+/// Get the revision of the calling signer's public shares
+#[utoipa::path(
+    get, path = "/v1/signer/public-shares/revision", tag = "manifest",
+    responses((status = 200, description = "The revision", body = PublicSharesRevision), (status = 403)),
+)]
+pub(super) async fn get_public_shares_revision(
+    State(state): State<Arc<LocalState>>,
+    State(jobs): State<Arc<Jobs>>,
+    operator: Operator,
+) -> Result<Json<PublicSharesRevision>, Problem> {
+    state.barrier.synchronize(operator.received_at).await?;
+    let key = operator.signer.key;
+    let read_record = move || state.reader.get_public_shares(&key);
+    let record = jobs.run_computation(Some(Hash(key.0)), JobClass::LargeCall, read_record);
+    let revision = record.await?.map_or(0, |record| record.revision);
+    Ok(Json(PublicSharesRevision { revision }))
+}
+
 /// Add to the calling signer's public shares
 ///
 /// `frostproof keys import --online` makes this call, with a token that the operator key signs.
 #[utoipa::path(
     post, path = "/v1/signer/public-shares", tag = "manifest",
+    params(
+        ("If-Revision" = Option<u64>, Header, nullable = false,
+            description = "The revision that this call extends. Without it, a delayed call can replace a later share of a group."),
+    ),
     request_body(content = Object, content_type = "application/json"),
-    responses((status = 204, description = "Stored"), (status = 403), (status = 413), (status = 429)),
+    responses((status = 204, description = "Stored"), (status = 403), (status = 412), (status = 413), (status = 429)),
 )]
 pub(super) async fn upload_public_shares(
     State(uploader): State<Arc<Uploader>>,
     State(bodies): State<Arc<BodyReader>>,
     operator: Operator,
+    expected_revision: ExpectedRevision,
     body: Body,
 ) -> Result<StatusCode, Problem> {
     let (json, _body_permit) = operator.read_body(&bodies, body, MAX_UPLOAD_BYTES).await?;
     uploader
         .commit_upload(operator.signer.key, move |state| {
-            create_public_shares_command(state, &operator.signer, &json)
+            create_public_shares_command(state, &operator.signer, &json, expected_revision)
         })
         .await?;
     Ok(StatusCode::NO_CONTENT)

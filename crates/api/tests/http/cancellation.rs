@@ -1,6 +1,8 @@
 use std::sync::Arc;
 
+use frostproof_node::get_unix_ms;
 use frostproof_store::Command;
+use reqwest::Method;
 use serde_json::json;
 use tokio::sync::Barrier;
 
@@ -70,10 +72,22 @@ async fn delayed_cancellation_neither_refuses_nor_returns_a_later_request_with_t
 
 /// The call's read barrier stands in for a pause of its gateway.
 #[tokio::test]
-#[should_panic(expected = "known issue: a delayed call cancels a later request")]
-async fn known_issue_k17_cancellation_that_is_read_late_refuses_a_later_request_with_the_same_id() {
+async fn cancellation_that_is_read_late_spares_a_later_request_with_the_same_id() {
     let (cluster, leader, follower) = Cluster::start(Default::default()).await;
     let (path, id) = submit_request(&leader.client, "key").await;
+    let get_acceptance_unix_ms = || {
+        let request = cluster.reader.get_pending_request(&id.parse().unwrap());
+        request.unwrap().header.accepted_at_unix_ms
+    };
+    let cancel_request = |unix_ms: u64| {
+        let call = follower.client.build_call(Method::POST, &path);
+        Reply::fetch(call.header("If-Accepted-At", unix_ms))
+    };
+    let first_unix_ms = get_acceptance_unix_ms();
+    // The shortest retention period is a second.
+    while get_unix_ms() <= first_unix_ms {
+        tokio::task::yield_now().await;
+    }
     let barrier_guard = follower.replica.barrier_lock.lock().await;
     let mut barrier_counts = follower.replica.started_barrier_count.subscribe();
     let reuse_key = async {
@@ -86,9 +100,8 @@ async fn known_issue_k17_cancellation_that_is_read_late_refuses_a_later_request_
         assert_eq!(submit_request(&leader.client, "key").await.1, id);
         drop(barrier_guard);
     };
-    tokio::join!(follower.client.post(&path, ""), reuse_key);
-    assert!(
-        cluster.reader.is_pending(&id.parse().unwrap()),
-        "known issue: a delayed call cancels a later request"
-    );
+    let (reply, ()) = tokio::join!(cancel_request(first_unix_ms), reuse_key);
+    assert!(cluster.reader.is_pending(&id.parse().unwrap()));
+    reply.expect_problem(404, "request_not_found");
+    (cancel_request(get_acceptance_unix_ms()).await).expect_problem(409, "cancelled");
 }

@@ -81,6 +81,15 @@ pub struct ModelReplica {
     pub voter_count: AtomicUsize,
 }
 
+fn get_inner_command(command: &Command) -> &Command {
+    match command {
+        Command::Authorized { command, .. } | Command::UnlessExpired { command, .. } => {
+            get_inner_command(command)
+        }
+        _ => command,
+    }
+}
+
 impl ModelReplica {
     fn commit_packed_command(&self, encoded: Bytes) -> Bytes {
         let mut commands = Vec::new();
@@ -94,18 +103,16 @@ impl ModelReplica {
 
     fn commit_command(&self, mut command: Command) -> Response {
         if self.omits_origin.load(Ordering::Relaxed)
-            && let Command::Authorized { command: inner, .. } = &command
-            && let Command::Accept { request, .. } = &**inner
+            && let Command::Accept { request, .. } = get_inner_command(&command)
         {
             command = Command::Submit(request.clone());
         }
         let mut log = self.log.lock().unwrap();
         if self.is_racing.load(Ordering::Relaxed)
-            && let Command::Authorized { command, .. } = command.clone()
             && let Command::Accept {
                 request,
                 mut origin,
-            } = *command
+            } = get_inner_command(&command).clone()
         {
             origin.call_id ^= 1;
             log.commit_command(Command::Accept { request, origin });

@@ -4,6 +4,7 @@ mod access;
 mod admission;
 mod cancellation;
 mod cluster;
+mod delayed_calls;
 mod events;
 mod evidence;
 mod paging;

@@ -1,6 +1,9 @@
 use frostproof_oidc::fixture::{Issuer, IssuerServer, KeyService};
-use frostproof_protocol::{SigningKey, format_audience, format_bound_bearer, get_public_key};
-use frostproof_store::Command;
+use frostproof_protocol::{
+    Canonical, JobAuthorization, Manifest, RequesterEntry, SigningKey, Statement, format_audience,
+    format_bound_bearer, get_public_key, sign_message,
+};
+use frostproof_store::{Command, LocalRunningTime};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -282,4 +285,103 @@ async fn publisher_is_not_stored_during_an_upgrade() {
         .post("/v1/publishers", body)
         .await
         .expect_problem(503, "unavailable");
+}
+
+/// Returns a cluster with a started running time, in which the members of `group-0` verify the jobs of
+/// `issuer`, and the body of a request that `job_key` has authorized.
+async fn start_with_listed_publisher(
+    issuer: &Issuer,
+    job_key: &SigningKey,
+) -> (Cluster, Gateway, Value) {
+    let cluster = Cluster::new();
+    let mut document = cluster.manifest.borrow().get_document().clone();
+    let requester = RequesterEntry {
+        name: "left-pad".parse().unwrap(),
+        key: issuer.create_rule().compute_requester_key(),
+        retired: false,
+        former_gateway: None,
+    };
+    document.groups[0].requesters.push(requester.name.clone());
+    document.requesters.push(requester.into());
+    let manifest = Manifest::new(document).unwrap();
+    let statement = Statement::Dsse {
+        payload_type: "text/plain".to_owned(),
+        payload: "release".into(),
+    };
+    let descriptor = &manifest.get_group("group-0").unwrap().descriptor;
+    let message = JobAuthorization::new(descriptor, statement.compute_hash()).to_canonical_bytes();
+    let authorization = json!({"requester_key": get_public_key(job_key), "signature": sign_message(job_key, &message)});
+    let body = merge_fields(
+        create_dsse_body("release"),
+        json!({"authorization": authorization}),
+    );
+    cluster.manifest.send_replace(manifest.into());
+    cluster.commit_command(Command::StartRunningTime {
+        local: LocalRunningTime::default(),
+        unix_ms: 0,
+    });
+    let (cluster, leader, _) = cluster.start_gateways(Default::default()).await;
+    add_publisher(&leader.client, create_publisher_body(issuer)).await;
+    (cluster, leader, body)
+}
+
+/// Returns `client` with a bound ID token, once its gateway has the issuer's keys.
+async fn authenticate_job(
+    cluster: &Cluster,
+    client: &Client,
+    issuer: &Issuer,
+    job_key: &SigningKey,
+) -> Client {
+    let token = issuer.create_token(&get_audience(cluster, Some(job_key)));
+    let job = client.with_token(&format_bound_bearer(&token, job_key));
+    while (job.get("/v1/groups").await.text).contains("no answer within") {}
+    job
+}
+
+fn advance_running_time(cluster: &Cluster, seconds: u64) {
+    for _ in 0..seconds / 10 {
+        cluster.commit_command(Command::Tick {
+            expected_running_ms: cluster.reader.get_running_ms(),
+            elapsed_ms: 10_000,
+            unix_ms: 0,
+        });
+    }
+}
+
+#[tokio::test]
+async fn repeated_submission_with_a_renewed_token_extends_the_authorization() {
+    let (server, job_key) = (IssuerServer::start(), SigningKey::from_bytes(&[1; 32]));
+    let mut issuer = server.get_issuer();
+    let (cluster, leader, body) = start_with_listed_publisher(&issuer, &job_key).await;
+    let mut request = Value::Null;
+    for lifetime_seconds in [300, 900] {
+        issuer.lifetime_seconds = lifetime_seconds;
+        let job = authenticate_job(&cluster, &leader.client, &issuer, &job_key).await;
+        request = (job.submit_request("group-0", "key", &body, 0).await).expect_status(202);
+    }
+    let authorization_seconds = u64::from(issuer.create_rule().authorization_seconds);
+    advance_running_time(&cluster, authorization_seconds + 400);
+    leader.client.get_request(&request).await.expect_status(202);
+    advance_running_time(&cluster, 600);
+    (leader.client.get_request(&request).await).expect_problem(409, "authorization_expired");
+}
+
+#[tokio::test]
+async fn command_that_is_delayed_beyond_its_jobs_lifetime_stores_nothing() {
+    let (server, job_key) = (IssuerServer::start(), SigningKey::from_bytes(&[1; 32]));
+    let issuer = server.get_issuer();
+    let (cluster, leader, body) = start_with_listed_publisher(&issuer, &job_key).await;
+    let job = authenticate_job(&cluster, &leader.client, &issuer, &job_key).await;
+    let barrier = std::sync::Arc::new(tokio::sync::Barrier::new(2));
+    *leader.replica.proposal_barrier.lock().unwrap() = Some(barrier.clone());
+    let end_job = async {
+        barrier.wait().await;
+        let authorization_seconds = u64::from(issuer.create_rule().authorization_seconds);
+        let lifetime_seconds = issuer.lifetime_seconds as u64 + authorization_seconds;
+        advance_running_time(&cluster, lifetime_seconds + 10);
+        barrier.wait().await;
+    };
+    let (reply, ()) = tokio::join!(job.submit_request("group-0", "key", &body, 0), end_job);
+    reply.expect_problem(503, "unavailable");
+    assert_eq!(cluster.reader.get_totals().accepted_count, 0);
 }

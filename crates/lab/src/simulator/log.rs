@@ -99,9 +99,9 @@ fn apply_suffix(
 fn get_command_name(command: &Command) -> &'static str {
     match command {
         Command::Accept { .. } => "submit",
-        Command::Authorized { command, .. } | Command::WithJob { command, .. } => {
-            get_command_name(command)
-        }
+        Command::Authorized { command, .. }
+        | Command::WithJob { command, .. }
+        | Command::UnlessExpired { command, .. } => get_command_name(command),
         Command::Finish { .. } | Command::FinishAt { .. } => "finish",
         Command::OpenCase(_) => "open case",
         Command::SaveAnswers { .. } => "save answers",

@@ -1,0 +1,189 @@
+//! Calls and commands that arrive again after later ones have taken effect.
+
+use std::sync::Arc;
+
+use frostproof_evidence::fixture::derive_node_key;
+use frostproof_node::get_unix_ms;
+use frostproof_oidc::fixture::Issuer;
+use frostproof_protocol::{Hash, get_public_key};
+use frostproof_provision::create_signer_token;
+use frostproof_store::{Command, RetentionPolicy};
+use reqwest::Method;
+use serde_json::{Value, json};
+use tokio::sync::Barrier;
+
+use crate::{cluster::*, tokens::revoke_token};
+
+const PRUNE_ALL: Command = Command::PruneExpired {
+    end_sequence: u64::MAX,
+    policy_revision: 0,
+};
+
+async fn send_call(
+    client: &Client,
+    (method, path): (Method, &str),
+    (header_name, header_value): (&str, impl ToString),
+    body: &Value,
+) -> Reply {
+    let call = (client.build_call(method, path)).header(header_name, header_value.to_string());
+    Reply::fetch(call.body(body.to_string())).await
+}
+
+#[tokio::test]
+async fn delayed_retention_call_does_not_replace_a_later_period() {
+    let (_cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let set_period = async |client, revision: &Value, period: Value| {
+        let (call, body) = (
+            (Method::PUT, "/v1/retention"),
+            json!({"period_seconds": period}),
+        );
+        send_call(client, call, ("If-Revision", revision), &body).await
+    };
+    let initial = leader.client.get("/v1/retention").await.expect_status(200);
+    let short = set_period(&leader.client, &initial["revision"], json!(1)).await;
+    let forever = set_period(&leader.client, &short.json["revision"], Value::Null).await;
+    let delayed = set_period(&follower.client, &initial["revision"], json!(1)).await;
+    delayed.expect_problem(412, "revision_changed");
+    let stored = leader.client.get("/v1/retention").await.expect_status(200);
+    assert_eq!(stored, forever.expect_status(200));
+}
+
+#[tokio::test]
+async fn overtaken_retention_command_is_not_proposed_again() {
+    let (cluster, _leader, follower) = Cluster::start(Default::default()).await;
+    let forever = RetentionPolicy::default().with_admin_period(None);
+    *follower.replica.overtaking_command.lock().unwrap() =
+        Some(Command::SetRetention(forever.clone()));
+    let call = follower.client.build_call(Method::PUT, "/v1/retention");
+    let reply = Reply::fetch(call.body(r#"{"period_seconds": 1}"#)).await;
+    reply.expect_problem(503, "unavailable");
+    assert_eq!(*cluster.reader.get_retention_policy(), forever);
+}
+
+#[tokio::test]
+async fn repeated_call_adds_no_publisher_before_or_after_its_removal() {
+    let cluster = Cluster::with_command_version(4);
+    let (_cluster, leader, follower) = cluster.start_gateways(Default::default()).await;
+    let rule = json!(Issuer::new("http://127.0.0.1:1").create_rule());
+    let add_publisher = async |client, key, name| {
+        let body = merge_fields(rule.clone(), json!({"name": name, "groups": null}));
+        let call = (Method::POST, "/v1/publishers");
+        send_call(client, call, ("Idempotency-Key", key), &body).await
+    };
+    let list_publishers = async || leader.client.get("/v1/publishers").await.json["items"].take();
+    let publisher = add_publisher(&leader.client, "a", "ci").await.json;
+    let repetition = add_publisher(&follower.client, "a", "ci").await;
+    assert_eq!(repetition.expect_status(201), publisher);
+    let reply = add_publisher(&follower.client, "a", "other").await;
+    reply.expect_problem(422, "idempotency_key_reused");
+    assert_eq!(list_publishers().await, json!([publisher]));
+
+    let path = format!("/v1/publishers/{}", get_id(&publisher));
+    let removal = leader.client.build_call(Method::DELETE, &path);
+    Reply::fetch(removal).await.expect_status(204);
+    let delayed = add_publisher(&follower.client, "a", "ci").await;
+    delayed.expect_problem(404, "publisher_not_found");
+    assert_eq!(list_publishers().await, json!([]));
+    (add_publisher(&leader.client, "b", "ci").await).expect_status(201);
+}
+
+#[tokio::test]
+async fn repeated_call_issues_no_token_before_or_after_its_revocation() {
+    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let issue_token = async |client, is_admin| {
+        let body =
+            json!({"name": "ci", "groups": null, "admin": is_admin, "expires_in_seconds": 3600});
+        let header = ("Token-Hash", Hash::digest(b"secret"));
+        send_call(client, (Method::POST, "/v1/tokens"), header, &body).await
+    };
+    let issued = issue_token(&leader.client, false).await.expect_status(201);
+    let repetition = issue_token(&follower.client, false).await;
+    assert_eq!(repetition.expect_status(201), issued);
+    let reply = issue_token(&follower.client, true).await;
+    reply.expect_problem(422, "idempotency_key_reused");
+    let holder = leader.client.with_token("secret");
+    holder.get("/v1/groups").await.expect_status(200);
+
+    (revoke_token(&leader.client, &issued).await).expect_status(204);
+    let delayed = issue_token(&follower.client, false).await;
+    delayed.expect_problem(404, "token_not_found");
+    assert_eq!(cluster.reader.list_tokens().len(), 1);
+}
+
+#[tokio::test]
+async fn delayed_upload_does_not_replace_a_later_public_share() {
+    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let group = cluster
+        .manifest
+        .borrow()
+        .get_group("group-0")
+        .unwrap()
+        .clone();
+    let key = derive_node_key(&group.member_names[0]);
+    let token = create_signer_token(&key, get_unix_ms());
+    let [leader, follower] = [&leader, &follower].map(|gateway| gateway.client.with_token(&token));
+    let upload_share = async |client, revision: u64, threshold: u16| {
+        let member = &group.descriptor.members[0];
+        let share = json!({
+            "threshold": threshold, "group_key": group.descriptor.group_key,
+            "identifier": member.identifier, "verifying_share": member.verifying_share,
+        });
+        let body =
+            json!({"version": 1, "operator_key": get_public_key(&key), "shares": {"new": share}});
+        loop {
+            let call = (Method::POST, "/v1/signer/public-shares");
+            let reply = send_call(client, call, ("If-Revision", revision), &body).await;
+            if reply.status != 429 {
+                return reply;
+            }
+        }
+    };
+    for (revision, threshold) in [(0, 10), (1, 11)] {
+        let reply = follower.get("/v1/signer/public-shares/revision").await;
+        assert_eq!(reply.expect_status(200)["revision"], revision);
+        (upload_share(&leader, revision, threshold).await).expect_status(204);
+    }
+    (upload_share(&follower, 0, 10).await).expect_problem(412, "revision_changed");
+    (upload_share(&follower, 1, 11).await).expect_status(204);
+    let stored = cluster.reader.get_public_shares(&get_public_key(&key));
+    assert_eq!(stored.unwrap().unwrap().revision, 2);
+}
+
+#[tokio::test]
+async fn delayed_command_does_not_store_a_deleted_request_again() {
+    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let body = create_dsse_body("release");
+    let submit = async |client: &Client| client.submit_request("group-0", "key", &body, 0).await;
+    let barrier = Arc::new(Barrier::new(2));
+    *follower.replica.proposal_barrier.lock().unwrap() = Some(barrier.clone());
+    let sign_and_delete = async {
+        barrier.wait().await;
+        cluster.sign_request(get_id(&submit(&leader.client).await.json));
+        cluster.commit_command(PRUNE_ALL);
+        barrier.wait().await;
+    };
+    let (delayed, ()) = tokio::join!(submit(&follower.client), sign_and_delete);
+    delayed.expect_problem(503, "unavailable");
+    assert_eq!(cluster.reader.get_totals().accepted_count, 1);
+    submit(&follower.client).await.expect_status(202);
+}
+
+#[tokio::test]
+async fn conflict_with_a_request_that_is_then_deleted_is_no_manifest_mismatch() {
+    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let submit = async |client: &Client, payload| {
+        (client.submit_request("group-0", "key", &create_dsse_body(payload), 0)).await
+    };
+    let first = submit(&leader.client, "first").await.expect_status(202);
+    let barrier_guard = follower.replica.barrier_lock.lock().await;
+    let mut barrier_counts = follower.replica.started_barrier_count.subscribe();
+    // The follower has proposed its command when its look-up starts the barrier.
+    let sign_and_delete = async {
+        barrier_counts.changed().await.unwrap();
+        cluster.sign_request(get_id(&first));
+        cluster.commit_command(PRUNE_ALL);
+        drop(barrier_guard);
+    };
+    let (reply, ()) = tokio::join!(submit(&follower.client, "second"), sign_and_delete);
+    reply.expect_problem(503, "unavailable");
+}
