@@ -15,7 +15,7 @@ use anyhow::Result;
 use axum::{
     Router,
     body::{Body, Bytes},
-    extract::{Query, Request},
+    extract::{Path, Query, Request},
     http::{StatusCode, header::CONTENT_LENGTH},
     middleware::{Next, from_fn},
     response::IntoResponse,
@@ -170,6 +170,41 @@ async fn stock_tool_haproxy_repeats_no_call_that_ignores_its_key() -> Result<()>
         };
         wait_until("the call reaches a gateway", send_call).await?;
         assert!(CALL_COUNT.load(SeqCst) <= sent_count, "{path} was repeated");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs haproxy and openssl"]
+async fn stock_tool_haproxy_passes_on_no_rejection_of_a_repeated_submission() -> Result<()> {
+    static FAILS_NEXT_CALL: AtomicBool = AtomicBool::new(false);
+    let answer_call = async |Path(status): Path<u16>| match FAILS_NEXT_CALL.swap(false, SeqCst) {
+        true => StatusCode::BAD_GATEWAY,
+        false => StatusCode::from_u16(status).unwrap(),
+    };
+    let gateway = create_gateway().route("/v1/groups/{status}/requests", any(answer_call));
+    let deployment = Deployment::start([&gateway; 3])?;
+    for (method, is_repeated, status, expected_status) in [
+        (Method::POST, true, 401, 500),
+        (Method::POST, true, 429, 500),
+        (Method::POST, true, 409, 409),
+        (Method::POST, true, 202, 202),
+        (Method::POST, false, 401, 401),
+        (Method::GET, true, 401, 401),
+    ] {
+        // Any health check can fail on a loaded machine, which yields a 5xx.
+        let send_call = async || {
+            FAILS_NEXT_CALL.store(is_repeated, SeqCst);
+            let path = format!("/v1/groups/{status}/requests");
+            let response = deployment.build_call(method.clone(), &path).send().await?;
+            let actual_status = response.status().as_u16();
+            assert!(
+                actual_status == expected_status || actual_status >= 500,
+                "{method} got {actual_status}"
+            );
+            Ok((actual_status == expected_status && !FAILS_NEXT_CALL.load(SeqCst)).then_some(()))
+        };
+        wait_until("the call gets the expected status", send_call).await?;
     }
     Ok(())
 }
