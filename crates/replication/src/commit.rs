@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::LogIdOptionExt;
@@ -16,7 +15,7 @@ use crate::error::CallError;
 use crate::failover::FailoverHandle;
 use crate::leader_router::LeaderRouter;
 use crate::peer_table::PeerTable;
-use crate::proposal_queue::ProposalClass;
+use crate::proposal_queue::{LeaderScope, Proposal, ProposalClass, build_ended_term_error};
 use crate::rpc::{AppliedBatch, EncodedRequest, Request, Response, StageRequest};
 use crate::storage::Storage;
 use crate::types::{CommandBatch, RaftData, get_next_index, has_large_command};
@@ -63,19 +62,39 @@ impl Committer {
         }
     }
 
-    /// Repeats the batch at each new leader until `deadline`, and waits for the local apply.
-    pub async fn commit_commands(
+    /// Repeats the commands of `proposals` until `deadline`, and waits for the local apply. The returned
+    /// scope is `AnyLeader` if the proposals with `OwnTerm` were left out.
+    pub async fn commit_proposals(
         &self,
         class: ProposalClass,
-        commands: Vec<Bytes>,
+        proposals: &[Proposal],
         deadline: Instant,
-    ) -> Result<AppliedBatch, CallError> {
-        let batch = CommandBatch(Arc::new(commands));
-        let attempt = |raft, leader_index| self.commit_at(raft, leader_index, class, batch.clone());
-        let applied = self.router.call_leader(deadline, attempt).await?;
+    ) -> Result<(LeaderScope, AppliedBatch), CallError> {
+        let get_ballot = || (self.storage.log.lock_index().metadata.vote).map(|vote| vote.ballot);
+        let initial_ballot = get_ballot();
+        let attempt = |raft, leader_index| async move {
+            let is_own_term =
+                self.peers.get_member(leader_index).is_none() && get_ballot() == initial_ballot;
+            let scope = match is_own_term {
+                true => LeaderScope::OwnTerm,
+                false => LeaderScope::AnyLeader,
+            };
+            let selected = proposals
+                .iter()
+                .filter(|proposal| proposal.is_within(scope));
+            if selected.clone().next().is_none() {
+                return Ok(None);
+            }
+            let commands = selected.flat_map(|proposal| proposal.commands.iter().cloned());
+            let batch = CommandBatch(Arc::new(commands.collect()));
+            let applied = self.commit_at(raft, leader_index, class, batch).await?;
+            Ok(Some((scope, applied)))
+        };
+        let (scope, applied) = (self.router.call_leader(deadline, attempt).await?)
+            .ok_or_else(build_ended_term_error)?;
         // The batch is committed, so it succeeds even if this replica lags past the deadline.
         let _ = timeout_at(deadline, self.storage.applier.wait_for_index(applied.index)).await;
-        Ok(applied)
+        Ok((scope, applied))
     }
 
     async fn commit_at(

@@ -77,7 +77,7 @@ pub use history::{BeginTerm, History, LogPosition, compute_incarnation_term};
 #[cfg(feature = "bulk-load")]
 pub use import::import_commands;
 pub use operator::{OperatorClient, OperatorError};
-pub use proposal_queue::{Committed, ProposalClass};
+pub use proposal_queue::{Committed, LeaderScope, ProposalClass};
 pub use replica::Replica;
 pub use restore::{has_complete_log, restore};
 pub use rpc::messages::FEATURE_VERSION;

@@ -20,6 +20,16 @@ pub enum ProposalClass {
     Backfill,
 }
 
+/// Which leaders may commit a proposal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LeaderScope {
+    /// The proposal is forwarded to the leader, and repeated at each new one.
+    AnyLeader,
+    /// It fails once this replica's current leadership ends. A leader that resumes from a suspension
+    /// would otherwise pass outdated commands to its successor.
+    OwnTerm,
+}
+
 /// The result of a proposal.
 #[derive(Debug)]
 pub struct Committed<Response = Bytes> {
@@ -33,19 +43,34 @@ pub struct Committed<Response = Bytes> {
 /// Commands that are committed together, in one entry.
 pub(crate) struct Proposal {
     pub commands: Vec<Bytes>,
+    pub scope: LeaderScope,
     pub deadline: Instant,
     pub response: oneshot::Sender<Result<AppliedBatch, CallError>>,
+}
+
+impl Proposal {
+    /// Returns whether a leader of `scope` may commit this proposal.
+    pub fn is_within(&self, scope: LeaderScope) -> bool {
+        self.scope == LeaderScope::AnyLeader || scope == LeaderScope::OwnTerm
+    }
+}
+
+/// An attempt before the end of the term may have appended the commands.
+pub(crate) fn build_ended_term_error() -> CallError {
+    CallError::Failed("the replica's leadership has ended".to_owned())
 }
 
 /// Queues `commands` and waits until they are committed.
 pub(crate) async fn submit_proposal(
     queue: &mpsc::Sender<Proposal>,
     commands: Vec<Bytes>,
+    scope: LeaderScope,
     request_timeout: Duration,
 ) -> Result<AppliedBatch, CallError> {
     let (response, receiver) = oneshot::channel();
     let proposal = Proposal {
         commands,
+        scope,
         deadline: Instant::now() + request_timeout,
         response,
     };

@@ -16,7 +16,10 @@ use crate::batch_pacer::{BatchPacer, Pause, StartedBatch};
 use crate::byte_window::ByteWindow;
 use crate::commit::Committer;
 use crate::error::{CallError, STOPPED_CAUSE};
-use crate::proposal_queue::{MAX_QUEUED_PROPOSALS, Proposal, ProposalClass, submit_proposal};
+use crate::proposal_queue::{
+    LeaderScope, MAX_QUEUED_PROPOSALS, Proposal, ProposalClass, build_ended_term_error,
+    submit_proposal,
+};
 use crate::rpc::AppliedBatch;
 use crate::types::{COMMAND_OVERHEAD_BYTES, CommandBatch, LARGE_COMMAND_BYTES, has_large_command};
 
@@ -41,13 +44,15 @@ impl ProposalBatcher {
         &self,
         class: ProposalClass,
         commands: Vec<Bytes>,
+        scope: LeaderScope,
     ) -> Result<AppliedBatch, CallError> {
         let queue = (self.queues[class as usize].upgrade())
             .ok_or_else(|| CallError::Rejected(STOPPED_CAUSE.to_owned()))?;
-        submit_proposal(&queue, commands, self.request_timeout).await
+        submit_proposal(&queue, commands, scope, self.request_timeout).await
     }
 
-    /// Adds a follower's batch to the leader's own proposals, so that they share commits.
+    /// Adds a follower's batch to the leader's own proposals, so that they share commits. Only the
+    /// follower repeats it at another leader, since only it knows the batch's deadline.
     pub async fn commit_forwarded_batch(
         &self,
         raft: &Raft,
@@ -64,7 +69,7 @@ impl ProposalBatcher {
             // It has passed its own replica's window, and must not wait behind the leader's backlog.
             return self.committer.commit_locally(raft, batch).await;
         }
-        self.propose_commands(class, Arc::unwrap_or_clone(batch.0))
+        self.propose_commands(class, Arc::unwrap_or_clone(batch.0), LeaderScope::OwnTerm)
             .await
     }
 
@@ -122,27 +127,23 @@ impl ProposalBatcher {
         proposals: Vec<Proposal>,
         deadline: Instant,
     ) {
-        let mut commands = Vec::with_capacity(proposals.len());
-        let mut senders = Vec::with_capacity(proposals.len());
-        for proposal in proposals {
-            senders.push((proposal.response, proposal.commands.len()));
-            commands.extend(proposal.commands);
-        }
-        match self
-            .committer
-            .commit_commands(class, commands, deadline)
-            .await
-        {
-            Ok(AppliedBatch { index, responses }) => {
+        match (self.committer.commit_proposals(class, &proposals, deadline)).await {
+            Ok((scope, AppliedBatch { index, responses })) => {
                 let mut responses = responses.into_iter();
-                for (sender, command_count) in senders {
-                    let responses = responses.by_ref().take(command_count).collect();
-                    let _ = sender.send(Ok(AppliedBatch { index, responses }));
+                for proposal in proposals {
+                    let result = match proposal.is_within(scope) {
+                        true => Ok(AppliedBatch {
+                            index,
+                            responses: responses.by_ref().take(proposal.commands.len()).collect(),
+                        }),
+                        false => Err(build_ended_term_error()),
+                    };
+                    let _ = proposal.response.send(result);
                 }
             }
             Err(error) => {
-                for (sender, _) in senders {
-                    let _ = sender.send(Err(error.clone()));
+                for proposal in proposals {
+                    let _ = proposal.response.send(Err(error.clone()));
                 }
             }
         }
@@ -154,20 +155,15 @@ impl ProposalBatcher {
             self.large_window.reserve(&proposal.commands),
         )
         .await;
-        let result = match reservation {
-            Ok(_reservation) => {
-                let timeout = self.request_timeout * LARGE_TIMEOUT_FACTOR;
-                self.committer
-                    .commit_commands(
-                        ProposalClass::Live,
-                        proposal.commands,
-                        Instant::now() + timeout,
-                    )
-                    .await
-            }
-            Err(_) => Err(build_expiry_error()),
-        };
-        let _ = proposal.response.send(result);
+        // After a suspension, the reservation can succeed although the deadline has passed.
+        let now = Instant::now();
+        if reservation.is_err() || proposal.deadline <= now {
+            let _ = proposal.response.send(Err(build_expiry_error()));
+            return;
+        }
+        let deadline = now + self.request_timeout * LARGE_TIMEOUT_FACTOR;
+        self.commit_batch(ProposalClass::Live, vec![proposal], deadline)
+            .await;
     }
 }
 

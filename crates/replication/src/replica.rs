@@ -21,7 +21,7 @@ use crate::membership_change::{MAX_QUEUED_PREPARATIONS, PreparationCall};
 use crate::node::Node;
 use crate::peer_table::PeerTable;
 use crate::proposal_queue::{
-    Committed, MAX_QUEUED_PROPOSALS, Proposal, ProposalClass, submit_proposal,
+    Committed, LeaderScope, MAX_QUEUED_PROPOSALS, Proposal, ProposalClass, submit_proposal,
 };
 use crate::read_barrier::{BarrierSender, MAX_QUEUED_BARRIERS};
 use crate::revoked_keys::RevokedKeys;
@@ -222,6 +222,16 @@ impl Replica {
         class: ProposalClass,
         commands: Vec<Bytes>,
     ) -> Result<Committed, ProposeError> {
+        (self.propose_in_scope(class, commands, LeaderScope::AnyLeader)).await
+    }
+
+    /// Like [`Replica::propose_in_class`], for any scope.
+    pub async fn propose_in_scope(
+        &self,
+        class: ProposalClass,
+        commands: Vec<Bytes>,
+        scope: LeaderScope,
+    ) -> Result<Committed, ProposeError> {
         let size_bytes: usize = commands.iter().map(Bytes::len).sum();
         if size_bytes > MAX_COMMAND_BYTES {
             let cause = format!("it has {size_bytes} bytes, over the limit of {MAX_COMMAND_BYTES}");
@@ -230,6 +240,7 @@ impl Replica {
         match submit_proposal(
             &self.proposals[class as usize],
             commands,
+            scope,
             self.request_timeout,
         )
         .await

@@ -18,6 +18,8 @@ use crate::{
 /// [`Command::SaveEnrollment`]. Propose a variant only once
 /// [`StoreReader::get_command_version`] has reached its version.
 pub const COMMAND_VERSION: u32 = frostproof_replication::FEATURE_VERSION;
+/// The command version of [`Command::FinishAt`].
+pub const FINISH_AT_COMMAND_VERSION: u32 = 4;
 /// The command version of [`Command::UnlessExpired`].
 const EXPIRY_COMMAND_VERSION: u32 = 5;
 

@@ -61,7 +61,7 @@ pub use backup::{BackupFile, BackupSegments, BackupSummary};
 pub use cluster_view::{
     ClusterView, CoordinatorView, GroupAvailability, Outage, OutageKind, SlowSignerView,
 };
-pub use command::{COMMAND_VERSION, Command, CommandExpiry, Response};
+pub use command::{COMMAND_VERSION, Command, CommandExpiry, FINISH_AT_COMMAND_VERSION, Response};
 pub use editions::{
     BlobKey, EDITION_CHUNK_BYTES, EDITION_COMMAND_VERSION, EditionCommands, EditionHead,
     PublicationId, RecordChange, RecordKey, StoredEdition,

@@ -6,9 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use frostproof_protocol::{Manifest, PublicKey, RequestId};
 
 use crate::{
-    Command, Outcome, RefusalCode, RequestHeader, RequestOrigin, RequestResult, RequestStatus,
-    Response, StoreEvent, StoreReader, apply::Applier, group_binding::save_authorization_binding,
-    keys::Table, records::StoredHeader, request_tables::build_label_keys,
+    Command, FINISH_AT_COMMAND_VERSION, Outcome, RefusalCode, RequestHeader, RequestOrigin,
+    RequestResult, RequestStatus, Response, StoreEvent, StoreReader, apply::Applier,
+    group_binding::save_authorization_binding, keys::Table, records::StoredHeader,
+    request_tables::build_label_keys,
 };
 
 /// Part of the meaning of each command that deletes requests.
@@ -267,7 +268,7 @@ impl StoreReader {
         outcome: Outcome,
     ) -> Command {
         match self.get_command_version() {
-            4.. => Command::FinishAt {
+            FINISH_AT_COMMAND_VERSION.. => Command::FinishAt {
                 sequence,
                 request_id,
                 outcome,

@@ -4,7 +4,7 @@ use std::{fmt, io, sync::Arc, time::Duration};
 
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{Manifest, Name};
-use frostproof_replication::Replica;
+use frostproof_replication::{LeaderScope, ProposalClass, Replica};
 use frostproof_store::{ClusterView, Command, SpareReport, StoreReader};
 use itertools::Itertools;
 use prometheus_client::{
@@ -106,9 +106,13 @@ impl SpareMemberTask {
                 unix_ms,
                 reports: reports.to_vec(),
             };
-            if self.get_leading_term().is_none()
-                || self.replica.propose(command.encode()).await.is_err()
-            {
+            // Under a later leader, a group's mask can have changed and returned.
+            let proposal = (self.replica).propose_in_scope(
+                ProposalClass::Live,
+                vec![command.encode()],
+                LeaderScope::OwnTerm,
+            );
+            if self.get_leading_term().is_none() || proposal.await.is_err() {
                 return false;
             }
             // A region's loss changes most groups, and requests then need the log most.

@@ -5,8 +5,10 @@ use std::{future::pending, mem, time::Duration};
 use bytes::Bytes;
 use frostproof_flow::{Cost, ROUND_COST};
 use frostproof_protocol::wire::TrafficClass;
-use frostproof_replication::{LARGE_COMMAND_BYTES, MAX_COMMAND_BYTES, ProposalClass, Replica};
-use frostproof_store::{Command, pack_commands};
+use frostproof_replication::{
+    LARGE_COMMAND_BYTES, LeaderScope, MAX_COMMAND_BYTES, ProposalClass, Replica,
+};
+use frostproof_store::{Command, FINISH_AT_COMMAND_VERSION, pack_commands};
 use tokio::task::JoinSet;
 
 use crate::{Gateway, Time, Verdict, Verification};
@@ -72,6 +74,7 @@ impl Term {
 
     /// Retries each proposal until it is committed or the term ends.
     pub(super) fn propose_queued_commands(&mut self, command_version: u32) {
+        let scope = select_scope(command_version);
         for (class, queue, max_bytes) in [
             (
                 ProposalClass::Live,
@@ -91,15 +94,29 @@ impl Term {
                 while self.proposals.try_join_next().is_some() {}
                 let replica = self.replica.clone();
                 (self.proposals)
-                    .spawn(async move { commit_commands(&replica, class, commands).await });
+                    .spawn(async move { commit_commands(&replica, class, commands, scope).await });
             }
         }
     }
 }
 
-async fn commit_commands(replica: &Replica, class: ProposalClass, commands: Vec<Bytes>) {
+/// A result that names no sequence would finish any later request with the same id. A successor can
+/// have deleted the first request, whereas this leader deletes none at such a command version.
+fn select_scope(command_version: u32) -> LeaderScope {
+    match command_version < FINISH_AT_COMMAND_VERSION {
+        true => LeaderScope::OwnTerm,
+        false => LeaderScope::AnyLeader,
+    }
+}
+
+async fn commit_commands(
+    replica: &Replica,
+    class: ProposalClass,
+    commands: Vec<Bytes>,
+    scope: LeaderScope,
+) {
     while replica
-        .propose_in_class(class, commands.clone())
+        .propose_in_scope(class, commands.clone(), scope)
         .await
         .is_err()
     {
@@ -142,6 +159,9 @@ pub(super) async fn receive_verdict(term: &mut Option<Term>) -> Option<Verdict> 
 
 #[cfg(test)]
 mod tests {
+    use frostproof_protocol::RequestId;
+    use frostproof_store::{COMMAND_VERSION, Outcome, RefusalCode, RequestResult, Store};
+
     use super::*;
 
     fn count_grouped_commands(sizes_bytes: &[usize]) -> Vec<usize> {
@@ -151,6 +171,25 @@ mod tests {
                 .iter()
                 .map(Vec::len),
         )
+    }
+
+    #[test]
+    fn result_reaches_a_later_leader_only_if_it_names_its_sequence() {
+        for command_version in 1..=COMMAND_VERSION {
+            let reader = Store::create_in_memory_at_version(command_version).get_reader();
+            let outcome = Outcome {
+                finished_at_unix_ms: 0,
+                result: RequestResult::Refused {
+                    code: RefusalCode::Cancelled,
+                    detail: String::new(),
+                },
+            };
+            let command = reader.create_finish_command(0, RequestId([0; 16]), outcome);
+            assert_eq!(
+                select_scope(command_version) == LeaderScope::AnyLeader,
+                matches!(command, Command::FinishAt { .. })
+            );
+        }
     }
 
     #[test]

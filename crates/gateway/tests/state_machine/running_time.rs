@@ -3,7 +3,7 @@
 use std::{num::NonZeroU64, time::Duration};
 
 use frostproof_protocol::{GatewayEntry, Manifest, RequestId};
-use frostproof_store::{COMMAND_VERSION, Command, Outcome, RefusalCode, RequestResult, Store};
+use frostproof_store::{Command, Outcome, RefusalCode, RequestResult, Store};
 
 use crate::harness::{Harness, NO_DEADLINE, get_node_key};
 
@@ -53,10 +53,9 @@ fn leader_proposes_nothing_new_before_command_version_4() {
     assert_eq!(harness.reader.get_running_ms(), 2001);
 }
 
-/// Commits a request's result again after retention has deleted it and its key was reused. Returns
-/// whether the later request stays pending.
-fn is_pending_after_delayed_result(command_version: u32) -> bool {
-    let mut harness = Harness::with_store(Store::create_in_memory_at_version(command_version));
+#[test]
+fn delayed_result_does_not_finish_a_later_request_with_the_same_id() {
+    let mut harness = Harness::new();
     let id = harness.submit_request("group-1", "a", NO_DEADLINE);
     let dispatch = harness.dispatches.pop_front().unwrap();
     harness.commit_delay = Duration::from_secs(60);
@@ -65,34 +64,13 @@ fn is_pending_after_delayed_result(command_version: u32) -> bool {
     harness.commit_delay = Duration::ZERO;
     harness.commit_command(result_command.clone());
     set_admin_period(&mut harness, 1);
-    match command_version {
-        4.. => harness.advance_clock(3000),
-        // As a leader of release 0.3.0 does.
-        _ => harness.commit_command(Command::PruneExpired {
-            end_sequence: u64::MAX,
-            policy_revision: harness.reader.get_retention_policy().revision,
-        }),
-    }
+    harness.advance_clock(3000);
     assert_eq!(get_pruned_count(&harness), 1);
 
     assert_eq!(harness.submit_request("group-1", "a", NO_DEADLINE), id);
     assert!(harness.reader.is_pending(&id));
     harness.commit_command(result_command);
-    harness.reader.is_pending(&id)
-}
-
-#[test]
-fn delayed_result_does_not_finish_a_later_request_with_the_same_id() {
-    assert!(is_pending_after_delayed_result(COMMAND_VERSION));
-}
-
-#[test]
-#[should_panic(expected = "known issue: a delayed result finishes a later request")]
-fn known_issue_k26_delayed_result_finishes_a_later_request_at_command_version_3() {
-    assert!(
-        is_pending_after_delayed_result(3),
-        "known issue: a delayed result finishes a later request"
-    );
+    assert!(harness.reader.is_pending(&id));
 }
 
 #[test]

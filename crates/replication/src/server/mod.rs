@@ -27,7 +27,7 @@ use crate::membership::PublicKey;
 use crate::membership_change::Preparations;
 use crate::peer_table::PeerTable;
 use crate::probe::Prober;
-use crate::proposal_queue::ProposalClass;
+use crate::proposal_queue::{LeaderScope, ProposalClass};
 use crate::proposals::ProposalBatcher;
 use crate::read_barrier::ReadBarriers;
 use crate::rpc::large_frames::{decode_large_request, encode_any_frame, is_large_request};
@@ -272,7 +272,7 @@ impl RequestServer {
         match request {
             OperatorRequest::Propose(command) => self
                 .proposals
-                .propose_commands(ProposalClass::Live, vec![command])
+                .propose_commands(ProposalClass::Live, vec![command], LeaderScope::AnyLeader)
                 .await
                 .map(drop),
             OperatorRequest::WaitForBarrier => {

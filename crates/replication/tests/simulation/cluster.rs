@@ -404,6 +404,19 @@ impl Cluster {
         self.history.borrow().nodes[&index].0.clone()
     }
 
+    pub fn has_applied_command(&self, index: usize, id: u64) -> bool {
+        let machine = &self.history.borrow().nodes[&index].1;
+        (machine.state.lock().get_sequence_numbers()).contains_key(&id)
+    }
+
+    /// Runs `task` beside the replicas, without waiting for it.
+    pub fn spawn_task(&mut self, name: &str, task: impl Future<Output = ()> + 'static) {
+        self.sim.client(name, async {
+            task.await;
+            Ok(())
+        });
+    }
+
     pub fn isolate_node(&self, index: usize) {
         for other in (0..self.configs.len()).filter(|other| *other != index) {
             self.sim

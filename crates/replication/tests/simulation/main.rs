@@ -4,6 +4,7 @@
 
 mod bandwidth;
 mod cluster;
+mod delayed_commands;
 mod failover;
 mod partitions;
 mod regions;
