@@ -86,8 +86,8 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot write to its object store"
-          description: "Its log names the cause. Segments collect on its disk meanwhile."
+          summary: "{{ $labels.instance }} cannot list, write or delete in its object store"
+          description: "Its log names the cause. Meanwhile segments may collect on its disk, and deleted requests stay in the store."
       - alert: FrostproofRequestsRejected
         expr: sum(rate(frostproof_http_rejected_requests_total{status=~"429|503"}[5m])) > 0
         for: 10m

@@ -16,6 +16,8 @@ use object_store::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::upload_checksum::ChecksumConnector;
+
 const DEFAULT_MAX_LOCAL_BYTES: u64 = 16 << 30;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +46,11 @@ impl ArchiveConfig {
         if let Some(path) = &mut self.secret_access_key_file {
             *path = resolve_path(config_path, path);
         }
+    }
+
+    pub(crate) fn is_same_store(&self, other: &Self) -> bool {
+        (self.url.trim_end_matches('/'), &self.endpoint)
+            == (other.url.trim_end_matches('/'), &other.endpoint)
     }
 
     /// Sends no request, so a store that is down delays no start.
@@ -138,6 +145,9 @@ impl ArchiveConfig {
         let mut builder = AmazonS3Builder::new()
             .with_access_key_id(key_id)
             .with_secret_access_key(secret_key)
+            .with_http_connector(ChecksumConnector)
+            // Some compatible servers lack DeleteObjects, and each call deletes one object anyway.
+            .with_disable_bulk_delete(true)
             // `Archive` bounds each call, and its callers repeat one.
             .with_retry(RetryConfig {
                 max_retries: 2,
@@ -154,7 +164,9 @@ impl ArchiveConfig {
                 matches!(scheme, Some("http" | "https")),
                 "endpoint is {endpoint:?}, expected an http:// or https:// URL"
             );
-            options = options.with_allow_http(scheme == Some("http"));
+            // The client cannot be built if it is to load the system's authorities and finds none.
+            let is_plain = scheme == Some("http");
+            options = (options.with_allow_http(is_plain)).with_no_system_certificates(is_plain);
             builder = builder.with_endpoint(endpoint);
         }
         if let Some(region) = &self.region {
@@ -169,7 +181,57 @@ impl ArchiveConfig {
 
 #[cfg(test)]
 mod tests {
+    use axum::{Router, routing::put};
+    use http::{HeaderMap, StatusCode};
+    use object_store::ObjectStoreExt;
+
     use super::*;
+
+    /// The server has Object Lock, and lacks DeleteObjects.
+    #[tokio::test]
+    async fn upload_has_a_digest_and_deletion_is_no_bulk_call() {
+        let check_upload = async |headers: HeaderMap| {
+            let has_other_checksum =
+                (headers.keys()).any(|name| name.as_str().contains("checksum"));
+            // Of "abc", from RFC 1321.
+            match headers
+                .get("content-md5")
+                .is_some_and(|digest| digest == "kAFQmDzST7DWlj99KOF/cg==")
+                && !has_other_checksum
+            {
+                true => Ok([("etag", "\"1\"")]),
+                false => Err(StatusCode::BAD_REQUEST),
+            }
+        };
+        let methods = put(check_upload).delete(async || StatusCode::NO_CONTENT);
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(
+            axum::serve(listener, Router::new().route("/bucket/name", methods)).into_future(),
+        );
+
+        let settings = serde_json::json!({"url": "s3://bucket", "endpoint": endpoint});
+        let config: ArchiveConfig = serde_json::from_value(settings).unwrap();
+        let store = config.create_object_store(|_| Some("key".into())).unwrap();
+        store.put(&"name".into(), "abc".into()).await.unwrap();
+        store.delete(&"name".into()).await.unwrap();
+    }
+
+    #[test]
+    fn plain_endpoint_needs_no_certificate_authority() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let output = std::process::Command::new(env::current_exe().unwrap())
+            .arg("upload_has_a_digest_and_deletion_is_no_bulk_call")
+            .envs([
+                ("SSL_CERT_DIR", directory.path()),
+                ("SSL_CERT_FILE", file.path()),
+            ])
+            .output()
+            .unwrap();
+        let stdout = String::from_utf8_lossy(&output.stdout);
+        assert!(stdout.contains("ok. 1 passed"), "{stdout}");
+    }
 
     #[test]
     fn invalid_settings_are_named() {

@@ -37,6 +37,7 @@ mod reports;
 mod spare_members;
 mod stall_hints;
 mod timekeeper;
+mod upload_checksum;
 mod verification;
 mod witnesses;
 

@@ -83,7 +83,8 @@ pub use request_origin::{CallerIdentity, RequestOrigin};
 pub use retention::{MAX_PRUNE_COUNT, RetentionPeriod, RetentionPolicy};
 pub use running_time::{LocalRunningTime, MAX_TICK_MS};
 pub use segments::{
-    Archive, MaintenanceReport, SegmentError, SegmentMaintenance, SegmentName, SegmentRecord,
+    Archive, ArchiveReconciler, MaintenanceReport, ReconciliationReport, SegmentError,
+    SegmentMaintenance, SegmentName, SegmentRecord,
 };
 pub use snapshot::{IncomingSnapshot, Snapshot};
 pub use spare_members::{SpareChange, SpareReport, Unavailability};

@@ -46,8 +46,7 @@ pub(crate) struct RecentRequests {
     pub(crate) damaged_keys: Option<BTreeSet<Bytes>>,
     /// Set while a command waits for the repair of a segment. It describes the damage.
     pub(crate) awaited_segment: Option<String>,
-    /// Both as of the last batch.
-    pub(crate) incarnation: u128,
+    /// As of the last batch.
     pub(crate) segment_state: Option<SegmentState>,
 }
 

@@ -148,7 +148,7 @@ impl SegmentWriter {
     pub(crate) fn publish_state(&self, reader: &StoreReader, totals: &Totals) {
         let mut recent = reader.lock_recent();
         recent.visible_sequences = totals.pruned_count..totals.accepted_count;
-        (recent.incarnation, recent.segment_state) = (self.incarnation, self.state.clone());
+        recent.segment_state = self.state.clone();
     }
 
     /// Call it after each published batch. Freeing a whole segment's requests would take milliseconds.

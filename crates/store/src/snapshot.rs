@@ -9,7 +9,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use frostproof_replication::{MissingPart, SnapshotSink, SnapshotSource};
+use frostproof_replication::{AppliedPosition, MissingPart, SnapshotSink, SnapshotSource};
 use sha2::{Digest, Sha256};
 
 use crate::{
@@ -43,6 +43,7 @@ pub struct IncomingSnapshot {
     segments: Option<Arc<SegmentStore>>,
     /// By ascending number.
     records: Vec<SegmentRecord>,
+    incarnation_id: Option<u128>,
 }
 
 impl IncomingSnapshot {
@@ -51,6 +52,7 @@ impl IncomingSnapshot {
             generation: backend.create_generation()?,
             segments: backend.get_segments().cloned(),
             records: Vec::new(),
+            incarnation_id: None,
         })
     }
 }
@@ -58,12 +60,21 @@ impl IncomingSnapshot {
 impl SnapshotSink for IncomingSnapshot {
     fn read_from(&mut self, reader: &mut dyn Read) -> io::Result<()> {
         let mut reader = BufReader::with_capacity(BUFFER_BYTES, reader);
-        (self.generation).ingest(read_entries(&mut reader, &mut self.records)?)
+        let entries = read_entries(&mut reader, &mut self.records)?.map(|entry| {
+            let (key, value) = entry?;
+            if key[0] == Table::Checkpoint as u8 {
+                // A checkpoint of any version starts with the metadata.
+                let metadata = Vec::deserialize(&mut &value[..])?;
+                self.incarnation_id = AppliedPosition { index: 0, metadata }.get_incarnation();
+            }
+            Ok((key, value))
+        });
+        self.generation.ingest(entries)
     }
 
     fn list_missing_parts(&self) -> io::Result<Vec<MissingPart>> {
         (self.segments.as_ref()).map_or(Ok(Vec::new()), |segments| {
-            segments.list_missing_parts(&self.records)
+            segments.list_missing_parts(&self.records, self.incarnation_id)
         })
     }
 
@@ -73,7 +84,7 @@ impl SnapshotSink for IncomingSnapshot {
             .records
             .partition_point(|record| record.number < number);
         let segments = self.segments.as_ref().expect("it has listed a part");
-        segments.import_file(&self.records[index], part.get_kind(), &value)
+        segments.store_part(&self.records[index], part, &value)
     }
 }
 

@@ -108,7 +108,9 @@ impl<B: Backend> Store<B> {
         };
         let mut transaction = Transaction::new(&*self.backend);
         transaction.reserve(commands.len(), borsh::object_length(&commands)?);
-        self.segment_writer.incarnation = position.get_incarnation().unwrap_or_default();
+        let incarnation = position.get_incarnation();
+        self.segment_writer.incarnation = incarnation.unwrap_or_default();
+        (self.backend.get_segments()).inspect(|segments| segments.set_incarnation(incarnation));
         let mut applier = Applier {
             transaction,
             segment_writer: &mut self.segment_writer,
@@ -237,6 +239,8 @@ impl<B: Backend> Store<B> {
             command_version,
         } = checkpoint.unwrap_or_default();
         self.position = index.map(|index| AppliedPosition { index, metadata });
+        let incarnation = (self.position.as_ref()).and_then(AppliedPosition::get_incarnation);
+        (self.backend.get_segments()).inspect(|segments| segments.set_incarnation(incarnation));
         let mut damaged_keys = SegmentWriter::list_damaged_keys(&*self.backend, &totals)?;
         for (number, error) in complete_term_index(&*self.backend, totals.pruned_count)? {
             if lost_segments == LostSegments::Fail {
@@ -262,13 +266,8 @@ impl<B: Backend> Store<B> {
             recent.segment_state = Transaction::new(&*self.backend).read_segment_state()?;
             recent.damaged_keys = Some(damaged_keys.into_iter().collect());
         }
-        let incarnation = self
-            .position
-            .as_ref()
-            .and_then(AppliedPosition::get_incarnation);
         segment_writer.incarnation = incarnation.unwrap_or_default();
         recent.visible_sequences = totals.pruned_count..totals.accepted_count;
-        recent.incarnation = segment_writer.incarnation;
         *self.reader.lock_recent() = recent;
         *self.reader.lock() = working_set;
         self.reader.feed_changes.send_replace(());

@@ -1,6 +1,7 @@
 //! The gateway process: starts the store, the replica, the links and the HTTP API.
 
 mod announced_term;
+mod archive_stores;
 mod backup;
 mod clock_queries;
 mod documents;
@@ -117,12 +118,14 @@ async fn serve(
             config.data_dir.display()
         )
     };
-    let archive = setup::create_archive(&config)?;
+    let archive_stores = archive_stores::ArchiveStores::new(&config);
+    let archive = archive_stores.open_archive()?;
     let store = Store::open_with_archive(&config.data_dir.join(STATE_DIRECTORY_NAME), archive)
         .with_context(describe_failure)?;
     store.manage_disk_space(setup::get_reserved_disk_bytes(&config));
     let reader = store.get_reader();
     let (scrubber, maintenance) = (Scrubber::new(&store), SegmentMaintenance::new(&store));
+    archive_stores.check_segments_are_reachable(&maintenance)?;
     let mut damage = pin!(store.wait_for_damage());
     let files = EditionFiles::new(&config);
     let build_config =
@@ -221,7 +224,7 @@ async fn serve(
     tokio::spawn(scrub.run(reader.get_totals().accepted_count));
     let segments =
         segments::SegmentTasks::new(maintenance, replica.clone(), reader.clone(), &mut registry);
-    tokio::spawn(segments.run());
+    tokio::spawn(segments.run(archive_stores));
     spare_members::SpareMemberTask {
         replica: replica.clone(),
         reader: reader.clone(),

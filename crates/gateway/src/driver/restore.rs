@@ -15,15 +15,17 @@ use frostproof_protocol::{Manifest, SigningKey};
 use frostproof_provision::{ManifestUpdate, load_signing_key, read_loaded_serial};
 use frostproof_replication::{ReplicaConfig, SnapshotSource, StateMachine, Witnesses};
 use frostproof_store::{
-    BackupFile, BackupSummary, COMMAND_VERSION, Command, EditionCommands, Store, StoreReader,
+    BackupFile, BackupSummary, COMMAND_VERSION, Command, EditionCommands, SegmentMaintenance,
+    Store, StoreReader,
 };
 use tokio::sync::watch;
 
 use super::{
+    archive_stores::ArchiveStores,
     edition_files::EditionFiles,
     retention::RUNNING_TIME_FILE_NAME,
     setup::{
-        LOG_DIRECTORY_NAME, STATE_DIRECTORY_NAME, build_replica_config, create_archive, list_peers,
+        LOG_DIRECTORY_NAME, STATE_DIRECTORY_NAME, build_replica_config, list_peers,
         load_replica_config,
     },
     staging::{StagingDirectory, list_staging_directories},
@@ -67,7 +69,8 @@ pub async fn restore_source(
     let [caller_uid, owner_uid] =
         [staging.get_path(), data_dir].map(|path| path.metadata().map(|metadata| metadata.uid()));
     check_user(caller_uid?, owner_uid?)?;
-    let incarnation_id = rand::random();
+    let (incarnation_id, archive_stores) = (rand::random(), ArchiveStores::new(config));
+    let (archive, new_prefix) = (archive_stores.open_new_prefix(incarnation_id)?).unzip();
     let [state_directory, log_directory] = names.map(|name| staging.get_path().join(name));
     replica_config.data_dir = log_directory;
     let store = if source.is_dir() {
@@ -88,7 +91,7 @@ pub async fn restore_source(
             "its log is missing, damaged or was being recovered, so it may lack acknowledged requests: \
              use another gateway's directory or a backup, or pass --accept-data-loss"
         );
-        let mut store = Store::open_with_archive(&state_directory, create_archive(config)?)?;
+        let mut store = Store::open_with_archive(&state_directory, archive)?;
         // Verifies the checksum of each record, and the totals.
         store.create_snapshot()?.write_to(&mut io::sink())?;
         let losses = (store.verify_segments()).context("cannot verify its segments")?;
@@ -105,7 +108,7 @@ pub async fn restore_source(
         }
         store
     } else {
-        let mut store = Store::open_with_archive(&state_directory, create_archive(config)?)?;
+        let mut store = Store::open_with_archive(&state_directory, archive)?;
         let lost_count = (BackupFile::open(source)
             .and_then(|backup| backup.restore_into(&mut store, accepts_data_loss)))
         .context("cannot read it as a complete backup")?;
@@ -123,6 +126,11 @@ pub async fn restore_source(
         data_dir: replica_config.data_dir,
         ..build_replica_config(config, &manifest, list_peers(&manifest), node_key.clone())?
     };
+    if let Err(error) = SegmentMaintenance::new(&store).copy_missing_objects() {
+        frostproof_node::eprintln!(
+            "The new cluster still needs objects of the old one, and will try again to copy them: {error}"
+        );
+    }
     let mut edition_result = Ok(());
     let create_commands = || {
         let edition_commands =
@@ -171,6 +179,10 @@ pub async fn restore_source(
     let summary = BackupSummary::read(&reader)?;
     // Closes the store.
     drop(reader);
+    // Also if the installation fails, since the next start may complete it.
+    if let Some(prefix) = new_prefix {
+        prefix.keep_objects();
+    }
     install_restored_directories(staging, data_dir)?;
     Ok((admin_token, summary))
 }

@@ -1,7 +1,11 @@
 //! Runs the background work on segments: the move of older requests into them, the removal and
 //! archiving of their files, the scrub and the repair.
 
-use std::{io, time::Duration};
+use std::{
+    io,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use frostproof_replication::Replica;
 use frostproof_store::{Command, SegmentMaintenance, StoreReader};
@@ -11,6 +15,7 @@ use prometheus_client::{
 };
 use tokio::time::{Instant, sleep};
 
+use super::archive_stores::ArchiveStores;
 use super::scrub::{PASS_INTERVAL, RETRY_INTERVAL, pace_read};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -64,13 +69,13 @@ impl SegmentTasks {
         };
         registry.register(
             "frostproof_gateway_archive_failures",
-            "Passes in which a write or a deletion in the object store has failed",
+            "Passes in which a listing, a write or a deletion in the object store has failed",
             tasks.archive_failures.clone(),
         );
         tasks
     }
 
-    pub(super) async fn run(self) {
+    pub(super) async fn run(self, stores: ArchiveStores) {
         let run_when_ready = async {
             let _ = (self
                 .replica
@@ -80,7 +85,12 @@ impl SegmentTasks {
             tokio::join!(self.move_indexed_requests(), self.scrub_files());
         };
         // The gateway may not become ready before a repair, or before the maintenance has freed disk space.
-        tokio::join!(run_when_ready, self.repair_files(), self.maintain_files());
+        tokio::join!(
+            run_when_ready,
+            self.repair_files(),
+            self.maintain_files(),
+            self.reconcile_archive(stores)
+        );
     }
 
     /// The leader moves the requests of earlier releases, a few at a time.
@@ -165,11 +175,54 @@ impl SegmentTasks {
                 }
                 Err(error) => {
                     tracing::error!(%error, "cannot maintain the segments");
-                    failure_count += 1;
+                    // A segment that always fails must not slow the others.
+                    failure_count = if has_backlog { 0 } else { failure_count + 1 };
                     (failure_count * CHECK_INTERVAL).min(RETRY_INTERVAL)
                 }
             };
             sleep(delay.clamp(CHECK_INTERVAL, RETRY_INTERVAL)).await;
+        }
+    }
+
+    async fn reconcile_archive(&self, stores: ArchiveStores) {
+        let (mut failure_count, mut status) = (0, self.replica.watch_status());
+        let Some(reconciler) = self.maintenance.create_reconciler() else {
+            return;
+        };
+        let reconciler = Arc::new(Mutex::new(reconciler));
+        while status.wait_for(|status| status.is_ready()).await.is_ok() {
+            let reconciler = reconciler.clone();
+            let run_pass = move |_: &_| {
+                (reconciler.lock().expect("lock is not poisoned"))
+                    .run_pass(std::time::Instant::now())
+            };
+            let (completed_count, error) = match self.call(run_pass).await {
+                Ok(report) => {
+                    if report.has_left_previous_stores {
+                        match stores.remove_previous_stores() {
+                            Ok(()) => tracing::info!(
+                                "this gateway no longer needs a previous object store"
+                            ),
+                            Err(error) => {
+                                tracing::error!("cannot record the object store: {error:#}")
+                            }
+                        }
+                    }
+                    (report.completed_count, report.error)
+                }
+                Err(error) => (0, Some(error)),
+            };
+            if let Some(error) = &error {
+                tracing::error!(%error, "cannot reconcile the object store");
+                self.archive_failures.inc();
+            }
+            failure_count = match error {
+                Some(_) if completed_count == 0 => failure_count + 1,
+                _ => 0,
+            };
+            if completed_count == 0 {
+                sleep((failure_count * CHECK_INTERVAL).clamp(CHECK_INTERVAL, RETRY_INTERVAL)).await;
+            }
         }
     }
 

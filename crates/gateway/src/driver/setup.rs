@@ -8,10 +8,9 @@ use frostproof_node::lock_data_directory;
 use frostproof_protocol::{FormerGateway, Hash, Manifest, PublicKey, SigningKey, get_public_key};
 use frostproof_provision::{load_node_manifest, load_signing_key};
 use frostproof_replication::{Peer, ReplicaConfig, ReplicaSettings};
-use frostproof_store::{Archive, COMMAND_VERSION, Command, Store};
+use frostproof_store::{COMMAND_VERSION, Command, Store};
 
 use super::peers::{RegistryVerifier, check_peer_addresses, convert_gateways};
-use crate::ArchiveConfig;
 use crate::Config;
 
 pub(super) const STATE_DIRECTORY_NAME: &str = "state";
@@ -56,15 +55,6 @@ pub async fn import_commands(
     let (_, replica_config) = load_replica_config(&config, &node_key)?;
     let store = Store::open(&config.data_dir.join(STATE_DIRECTORY_NAME))?;
     Ok(frostproof_replication::import_commands(&replica_config, store, batches).await?)
-}
-
-pub(super) fn create_archive(config: &Config) -> anyhow::Result<Option<Archive>> {
-    (config
-        .archive
-        .as_ref()
-        .map(ArchiveConfig::create_archive)
-        .transpose())
-    .context("invalid [archive]")
 }
 
 /// The other half lets pending requests finish after admission has stopped.

@@ -1,179 +1,263 @@
 //! The object store that holds the data files of older segments.
+//!
+//! A cluster writes and deletes only below its own prefix, which is its incarnation id. Until it has its
+//! own copy of an object, it reads one below another prefix, or in a store that it has used before.
 
 use std::{
     collections::HashSet,
     io,
-    num::NonZeroUsize,
     ops::Range,
     path::PathBuf,
-    sync::{Arc, Mutex, mpsc},
-    time::{Duration, Instant},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
 };
 
 use bytes::Bytes;
-use futures::TryStreamExt;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, path::Path};
-use tokio::runtime::{Builder, Runtime};
+use frostproof_protocol::Hash;
+use itertools::Itertools;
+use object_store::{ObjectStore, path::Path};
 
-use super::SegmentName;
+use super::{
+    SegmentName, SegmentRecord, check_failures, object_client::ObjectClient, run_in_parallel,
+};
 
-/// For a block that a client waits for.
-const READ_TIMEOUT: Duration = Duration::from_secs(5);
-/// For a whole object, at about 1 Mbit/s, and for a listing.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(90);
-const THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(2).unwrap();
-
-/// Blocks in every method, for a bounded time. A missing object is an error of kind `NotFound`.
+/// Blocks in every method. `None` means that an object is proven absent, and an error of kind
+/// `InvalidData` that it is damaged. After any other error it may be intact.
 pub struct Archive {
-    store: Arc<dyn ObjectStore>,
-    /// The root of a store in a file system.
-    directory: Option<PathBuf>,
+    client: ObjectClient,
+    /// The incarnation id of this cluster. A gateway with an empty disk learns it with its first state.
+    owner: OnceLock<u128>,
+    previous_stores: Mutex<Vec<Arc<PreviousStore>>>,
     /// The newest data files stay on the gateway, up to this size.
     pub(super) max_local_bytes: u64,
-    /// Until this time calls fail at once, so that those in a queue do not each wait for a timeout.
-    outage_end: Mutex<Option<Instant>>,
-    /// `None` only while it is dropped.
-    runtime: Option<Runtime>,
+}
+
+/// A store that may hold the only copy of an object. It is only read.
+struct PreviousStore {
+    description: String,
+    client: Result<ObjectClient, String>,
+}
+
+/// Names an object below any prefix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub(super) struct ObjectName {
+    pub(super) number: u64,
+    pub(super) data_hash: Hash,
 }
 
 impl Archive {
     pub fn new(store: Arc<dyn ObjectStore>, max_local_bytes: u64) -> io::Result<Self> {
-        let runtime = Builder::new_multi_thread()
-            .thread_name("archive")
-            .worker_threads(THREAD_COUNT.get())
-            .enable_all()
-            .build()?;
         Ok(Self {
-            store,
-            directory: None,
+            client: ObjectClient::new(store)?,
+            owner: OnceLock::new(),
+            previous_stores: Mutex::default(),
             max_local_bytes,
-            outage_end: Mutex::default(),
-            runtime: Some(runtime),
         })
     }
 
     /// The store counts as down while `directory` is missing. A write would otherwise create it below an
     /// empty mount point, and the next mount would hide the only copy.
     pub fn require_directory(mut self, directory: PathBuf) -> Self {
-        self.directory = Some(directory);
+        self.client.set_directory(directory);
         self
+    }
+
+    /// The first call counts. A restore makes it before it opens the state of the old cluster.
+    pub fn set_owner(&self, incarnation_id: u128) {
+        self.owner.get_or_init(|| incarnation_id);
+    }
+
+    /// No object counts as absent while `store` cannot be asked. `description` starts each such error.
+    pub fn add_previous_store(&self, description: String, store: Result<Self, String>) {
+        self.lock_previous_stores().push(Arc::new(PreviousStore {
+            description,
+            client: store.map(|store| store.client),
+        }));
+    }
+
+    /// For a restore that has failed, so that no cluster has the owner's incarnation id.
+    pub fn delete_own_objects(&self) -> io::Result<()> {
+        let names = Vec::from_iter(self.list_objects(self.require_owner()?)?);
+        check_failures(run_in_parallel(&names, |name| self.delete_object(*name)))
+    }
+
+    /// Returns whether there was one.
+    pub(super) fn remove_previous_stores(&self) -> bool {
+        !std::mem::take(&mut *self.lock_previous_stores()).is_empty()
+    }
+
+    pub(super) fn get_owner(&self) -> Option<u128> {
+        self.owner.get().copied()
     }
 
     /// Reads the whole object if `range` is `None`. Of a truncated object it returns fewer bytes, or none.
     pub(super) fn read_object(
         &self,
-        name: SegmentName,
+        record: &SegmentRecord,
         range: Option<Range<u64>>,
-    ) -> io::Result<Bytes> {
-        let (store, path) = (self.store.clone(), build_object_path(name));
-        match range {
-            Some(range) => self.run_call(READ_TIMEOUT, async move {
-                let ends_before_range = |object: ObjectMeta| object.size <= range.start;
-                match store.get_range(&path, range.clone()).await {
-                    // That error cannot be told from an outage.
-                    Err(_) if store.head(&path).await.is_ok_and(ends_before_range) => {
-                        Ok(Bytes::new())
-                    }
-                    result => result,
-                }
-            }),
-            None => self.run_call(TRANSFER_TIMEOUT, async move {
-                store.get(&path).await?.bytes().await
-            }),
-        }
-    }
-
-    pub(super) fn check_presence(&self, name: SegmentName) -> io::Result<()> {
-        let (store, path) = (self.store.clone(), build_object_path(name));
-        self.run_call(
-            READ_TIMEOUT,
-            async move { store.head(&path).await.map(drop) },
-        )
-    }
-
-    pub(super) fn write_object(&self, name: SegmentName, bytes: Bytes) -> io::Result<()> {
-        let (store, path) = (self.store.clone(), build_object_path(name));
-        self.run_call(TRANSFER_TIMEOUT, async move {
-            store.put(&path, bytes.into()).await.map(drop)
+    ) -> io::Result<Option<Bytes>> {
+        self.find_object(record, |client, path| {
+            client.read_object(path, range.clone(), record.data)
         })
     }
 
-    pub(super) fn delete_object(&self, name: SegmentName) -> io::Result<()> {
-        let (store, path) = (self.store.clone(), build_object_path(name));
-        match self.run_call(READ_TIMEOUT, async move { store.delete(&path).await }) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result,
-        }
+    pub(super) fn check_presence(&self, record: &SegmentRecord) -> io::Result<Option<()>> {
+        self.find_object(record, ObjectClient::check_presence)
     }
 
-    /// Returns the segments of `incarnation` that have an object.
-    pub(super) fn list_objects(&self, incarnation: u128) -> io::Result<HashSet<SegmentName>> {
-        let objects = self.store.list(Some(&format!("{incarnation:032x}").into()));
-        let names = objects.try_filter_map(async |object| {
-            let name = object.location.as_ref().replacen('/', "-", 1);
-            Ok(name
-                .strip_suffix(".data")
-                .and_then(|name| name.parse::<SegmentName>().ok()))
-        });
-        self.run_call(10 * TRANSFER_TIMEOUT, names.try_collect())
-    }
-
-    fn run_call<T: Send + 'static>(
+    /// Returns once it has read a valid object below the own prefix. Another gateway may have written it.
+    pub(super) fn store_object(
         &self,
-        timeout: Duration,
-        call: impl Future<Output = object_store::Result<T>> + Send + 'static,
-    ) -> io::Result<T> {
-        let lock_outage_end = || self.outage_end.lock().expect("lock is not poisoned");
-        if lock_outage_end().is_some_and(|end| Instant::now() < end) {
-            return Err(io::Error::new(
-                io::ErrorKind::TimedOut,
-                "a recent call has timed out",
-            ));
+        record: &SegmentRecord,
+        load_file: impl FnOnce() -> io::Result<Bytes>,
+    ) -> io::Result<()> {
+        let path = build_object_path(self.require_owner()?, record.get_name().into());
+        let verify_object = || read_verified_object(&self.client, path.clone(), record);
+        match verify_object() {
+            Ok(Some(_)) => return Ok(()),
+            Err(error) if error.kind() != io::ErrorKind::InvalidData => return Err(error),
+            Ok(None) | Err(_) => {}
         }
-        let (sender, receiver) = mpsc::channel();
-        let runtime = self.runtime.as_ref().expect("the archive is not dropped");
-        let directory = self.directory.clone();
-        let run_call = async move {
-            if let Some(directory) = directory
-                && let Err(error) = tokio::fs::metadata(&directory).await
-            {
-                return Err(io::Error::other(format!(
-                    "{}: {error}",
-                    directory.display()
-                )));
-            }
-            call.await.map_err(|error| match error {
-                object_store::Error::NotFound { .. } => {
-                    io::Error::new(io::ErrorKind::NotFound, "the object is missing")
-                }
-                error => io::Error::other(error),
+        self.client.write_object(path.clone(), load_file()?)?;
+        (verify_object()?.map(drop))
+            .ok_or_else(|| io::Error::other(format!("{path} is missing after its upload")))
+    }
+
+    /// Returns an intact copy from any prefix or previous store.
+    pub(super) fn find_intact_object(&self, record: &SegmentRecord) -> io::Result<Option<Bytes>> {
+        self.find_object(record, |client, path| {
+            read_verified_object(client, path, record)
+        })
+    }
+
+    pub(super) fn delete_object(&self, name: ObjectName) -> io::Result<()> {
+        let path = build_object_path(self.require_owner()?, name);
+        match self.client.delete_object(path)? {
+            Some(()) => Ok(()),
+            None => self.list_prefixes().map(drop),
+        }
+    }
+
+    /// Returns the incarnation ids that have objects.
+    pub(super) fn list_prefixes(&self) -> io::Result<Vec<u128>> {
+        list_prefixes(&self.client)
+    }
+
+    pub(super) fn list_objects(&self, incarnation_id: u128) -> io::Result<HashSet<ObjectName>> {
+        let prefix = build_prefix(incarnation_id);
+        let names = self.client.list_objects(prefix, parse_object_name)?;
+        Ok(names.into_iter().collect())
+    }
+
+    /// Returns the files of uploads below the own prefix that are running, or were interrupted.
+    pub(super) fn list_staged_files(&self) -> io::Result<Vec<(ObjectName, PathBuf)>> {
+        let files = (self.client).list_staged_files(&build_prefix(self.require_owner()?))?;
+        Ok((files.into_iter())
+            .filter_map(|(name, path)| Some((parse_object_name(&name)?, path)))
+            .collect())
+    }
+
+    /// Returns the first result of `read` for a copy of the object. A 404 counts only after a listing has
+    /// shown that the bucket answers.
+    fn find_object<T>(
+        &self,
+        record: &SegmentRecord,
+        read: impl Fn(&ObjectClient, Path) -> io::Result<Option<T>>,
+    ) -> io::Result<Option<T>> {
+        let name = record.get_name().into();
+        let read_below = |client: &_, prefix| read(client, build_object_path(prefix, name));
+        let own_result =
+            (self.get_owner()).map_or(Ok(None), |owner| read_below(&self.client, owner));
+        // After a 404 the own prefix is read again, since an outage may have ended before the listing.
+        let failed_prefix = self.get_owner().filter(|_| own_result.is_err());
+        let search_store = |client: &ObjectClient, skipped_prefix| {
+            let prefixes = list_prefixes(client)?.into_iter();
+            select_first_copy(
+                (prefixes.filter(|prefix| Some(*prefix) != skipped_prefix))
+                    .sorted_by_key(|prefix| *prefix != record.incarnation)
+                    .map(|prefix| read_below(client, prefix)),
+            )
+        };
+        let search_previous_store = |store: Arc<PreviousStore>| {
+            let client = (store.client.as_ref()).map_err(|cause| io::Error::other(cause.clone()));
+            (client.and_then(|client| search_store(client, None))).map_err(|error| {
+                io::Error::new(error.kind(), format!("{}: {error}", store.description))
             })
         };
-        let task = runtime.spawn(async move { drop(sender.send(run_call.await)) });
-        match receiver.recv_timeout(timeout) {
-            Ok(result) => result,
-            Err(_) => {
-                task.abort();
-                *lock_outage_end() = Some(Instant::now() + READ_TIMEOUT);
-                Err(io::Error::new(
-                    io::ErrorKind::TimedOut,
-                    format!("no response in {timeout:?}"),
-                ))
-            }
+        let previous_stores = self.lock_previous_stores().clone();
+        select_first_copy(
+            std::iter::once(own_result)
+                .chain(std::iter::once_with(|| {
+                    search_store(&self.client, failed_prefix)
+                }))
+                .chain(previous_stores.into_iter().map(search_previous_store)),
+        )
+    }
+
+    fn require_owner(&self) -> io::Result<u128> {
+        (self.get_owner()).ok_or_else(|| io::Error::other("the gateway has no incarnation id yet"))
+    }
+
+    fn lock_previous_stores(&self) -> MutexGuard<'_, Vec<Arc<PreviousStore>>> {
+        self.previous_stores.lock().expect("lock is not poisoned")
+    }
+}
+
+impl From<SegmentName> for ObjectName {
+    fn from(name: SegmentName) -> Self {
+        Self {
+            number: name.number,
+            data_hash: name.data_hash,
         }
     }
 }
 
-impl Drop for Archive {
-    /// A plain drop panics inside another runtime.
-    fn drop(&mut self) {
-        if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
+/// Without a copy, an outage anywhere outweighs damage, and damage outweighs absence.
+fn select_first_copy<T>(
+    results: impl Iterator<Item = io::Result<Option<T>>>,
+) -> io::Result<Option<T>> {
+    let mut errors = Vec::new();
+    for result in results {
+        match result {
+            Ok(Some(value)) => return Ok(Some(value)),
+            Ok(None) => {}
+            Err(error) => errors.push(error),
         }
     }
+    (errors.into_iter())
+        .min_by_key(|error| error.kind() == io::ErrorKind::InvalidData)
+        .map_or(Ok(None), Err)
 }
 
-/// Each incarnation has its own prefix, which an operator can delete as a whole.
-fn build_object_path(name: SegmentName) -> Path {
-    format!("{name}.data").replacen('-', "/", 1).into()
+fn read_verified_object(
+    client: &ObjectClient,
+    path: Path,
+    record: &SegmentRecord,
+) -> io::Result<Option<Bytes>> {
+    (client.read_object(path, None, record.data)?)
+        .map(|file| record.verify_data(&file).map(|()| file))
+        .transpose()
+}
+
+fn list_prefixes(client: &ObjectClient) -> io::Result<Vec<u128>> {
+    Ok((client.list_top_level()?.iter())
+        .filter(|name| name.len() == 32)
+        .filter_map(|name| u128::from_str_radix(name, 16).ok())
+        .unique()
+        .collect())
+}
+
+fn build_prefix(incarnation_id: u128) -> Path {
+    format!("{incarnation_id:032x}").into()
+}
+
+pub(super) fn build_object_path(incarnation_id: u128, name: ObjectName) -> Path {
+    build_prefix(incarnation_id).join(format!("{:010}-{}.data", name.number, name.data_hash))
+}
+
+fn parse_object_name(file_name: &str) -> Option<ObjectName> {
+    let (number, data_hash) = file_name.strip_suffix(".data")?.split_once('-')?;
+    Some(ObjectName {
+        number: number.parse().ok()?,
+        data_hash: data_hash.parse().ok()?,
+    })
 }

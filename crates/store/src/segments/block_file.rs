@@ -48,6 +48,23 @@ impl FileSummary {
         0..(TAG.len() + self.block_count as usize * DESCRIPTOR_BYTES) as u64
     }
 
+    /// Fails if no compressor yields a file this large. Call it before a whole file is read into memory.
+    pub(crate) fn check_file_size(&self, file_bytes: u64) -> io::Result<()> {
+        match self.get_max_file_bytes() {
+            max_bytes if file_bytes > max_bytes => Err(create_format_error(format_args!(
+                "it has {file_bytes} bytes, expected at most {max_bytes}"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    fn get_max_file_bytes(&self) -> u64 {
+        let get_frame_bound = |bytes| zstd::zstd_safe::compress_bound(bytes) as u64;
+        self.get_table_range().end
+            + get_frame_bound(self.size_bytes as usize)
+            + u64::from(self.block_count) * get_frame_bound(0)
+    }
+
     /// Verifies a whole file, and passes each of its blocks to `visit_block`.
     pub(super) fn verify_file(
         &self,

@@ -2,7 +2,10 @@
 
 use std::{
     fs, io,
-    sync::{Arc, atomic::Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use itertools::Itertools;
@@ -110,28 +113,14 @@ impl SegmentMaintenance {
             self.backend.create_view().persist()?;
             segments.terms.set_durable_pruned_count(pruned_count);
         }
-        let (own_incarnation, mut archive_error) = (self.reader.lock_recent().incarnation, None);
-        for (name, kind, is_deleted) in unused_files {
-            // The index file stays until the object is gone, so that no crash or outage leaves one behind.
-            if let Some(archive) = &segments.archive
-                && kind == FileKind::Index
-                && name.incarnation == own_incarnation
-                && is_deleted
-            {
-                archive_error = archive_error.or_else(|| archive.delete_object(name).err());
-                if archive_error.is_some() {
-                    continue;
-                }
-            }
-            segments.directory.remove_file(name, kind)?;
-        }
+        segments.remove_unused_files(&unused_files)?;
 
         let mut report = MaintenanceReport {
             local_count,
             archived_count: record_count.saturating_sub(local_count),
             backlog_count: 0,
             moved_count: 0,
-            archive_error,
+            archive_error: None,
         };
         if let Some(archive) = &segments.archive {
             archivable_records.sort_by_key(|record| record.number);
@@ -161,9 +150,13 @@ impl SegmentMaintenance {
         let backlog_count = records.len();
         // A damaged file waits for its repair. A damaged object is replaced here, once a copy has arrived.
         records.retain(|record| !damaged_files.contains(&(record.number, FileKind::Data)));
-        records.truncate(MAX_ARCHIVED_PER_PASS);
+        select_batch(
+            &mut records,
+            |record| record.number,
+            &segments.next_archived_number,
+        );
         let durable_count = segments.durable_recorded_count.load(Ordering::Relaxed);
-        if (records.last()).is_some_and(|newest| newest.number >= durable_count) {
+        if (records.iter()).any(|record| record.number >= durable_count) {
             // Otherwise a start after a crash would write the archived files again.
             self.backend.create_view().persist()?;
             (segments.durable_recorded_count).store(recorded_count, Ordering::Relaxed);
@@ -171,7 +164,7 @@ impl SegmentMaintenance {
         let result = check_failures(run_in_parallel(&records, |record| {
             segments.archive_segment(record)
         }));
-        report.archive_error = report.archive_error.take().or(result.err());
+        report.archive_error = result.err();
         let moved_count = records
             .iter()
             .filter(|record| !get_path(record.get_name()).exists())
@@ -185,6 +178,27 @@ impl SegmentMaintenance {
 }
 
 impl SegmentStore {
+    /// Each of `files` tells whether retention has deleted its segment.
+    fn remove_unused_files(&self, files: &[(SegmentName, FileKind, bool)]) -> io::Result<()> {
+        let remove_files = |removed_kind| {
+            let files = files.iter().filter(|(_, kind, _)| *kind == removed_kind);
+            check_failures(Vec::from_iter(files.filter_map(|(name, kind, _)| {
+                Some((name, self.directory.remove_file(*name, *kind).err()?))
+            })))
+        };
+        // First, since the next write needs disk space.
+        let data_result = remove_files(FileKind::Data);
+        let deleted_names = Vec::from_iter(
+            (files.iter()).filter_map(|(name, _, is_deleted)| is_deleted.then_some((*name).into())),
+        );
+        if self.archive.is_some() && !deleted_names.is_empty() {
+            // Until then, only an index file shows that its segment was this cluster's.
+            self.deleted_segments.add_names(&deleted_names)?;
+            (self.pending_deletions.lock().expect("lock is not poisoned")).extend(deleted_names);
+        }
+        data_result.and(remove_files(FileKind::Index))
+    }
+
     fn note_missing_files(&self, record: &SegmentRecord) -> io::Result<()> {
         let local_data = self.archive.is_none().then_some(FileKind::Data);
         for kind in local_data.into_iter().chain([FileKind::Index]) {
@@ -214,33 +228,45 @@ impl SegmentStore {
             self.archive.as_ref().expect("an archive is configured"),
             record.get_name(),
         );
-        let verify_object = || record.verify_data(&archive.read_object(name, None)?);
-        let result = match verify_object() {
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    io::ErrorKind::NotFound | io::ErrorKind::InvalidData
-                ) =>
-            {
-                let file = (self.directory.read_file(name, FileKind::Data, None))
-                    .and_then(|file| record.verify_data(&file).map(|()| file))
-                    .map_err(|cause| {
-                        self.create_error(record, Source::Local(FileKind::Data), cause)
-                    })?;
-                archive
-                    .write_object(name, file)
-                    .and_then(|()| verify_object())
-            }
-            result => result,
+        let source = Source::Local(FileKind::Data);
+        let load_file = || {
+            (self.read_source(record, source, None))
+                .and_then(|file| record.verify_data(&file).map(|()| file))
+                .map_err(|cause| self.create_error(record, source, cause))
         };
+        let result = archive.store_object(record, load_file);
         result.map_err(|cause| {
             io::Error::new(
                 cause.kind(),
                 format!("cannot archive segment {}: {cause}", record.number),
             )
         })?;
-        self.cache
-            .remove(&super::CacheKey::Table(record.data.hash, Source::Archive));
+        self.forget_object_table(record);
         self.directory.remove_file(name, FileKind::Data)
+    }
+}
+
+/// Keeps the next batch of `items`, which ascend by number, and moves `next_number` behind it.
+fn select_batch<T>(items: &mut Vec<T>, get_number: impl Fn(&T) -> u64, next_number: &AtomicU64) {
+    let first_number = next_number.load(Ordering::Relaxed);
+    items.sort_by_key(|item| get_number(item) < first_number);
+    let first_omitted = items.get(MAX_ARCHIVED_PER_PASS);
+    next_number.store(first_omitted.map_or(0, get_number), Ordering::Relaxed);
+    items.truncate(MAX_ARCHIVED_PER_PASS);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn segments_that_always_fail_leave_each_other_its_turn() {
+        let (numbers, next_number) = (0..150, AtomicU64::default());
+        let list_batch = |_| {
+            let mut batch = Vec::from_iter(numbers.clone());
+            select_batch(&mut batch, |number| *number, &next_number);
+            batch
+        };
+        assert!((0..3).flat_map(list_batch).unique().eq(numbers.clone()));
     }
 }

@@ -5,17 +5,20 @@
 
 mod archive;
 mod block_file;
+mod deleted_segments;
 pub(crate) mod directory;
 mod format;
 mod maintenance;
+mod object_client;
 pub(crate) mod parts;
 mod read_result;
+mod reconciliation;
 mod rows;
 mod scrub;
 pub(crate) mod tables;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     io,
     ops::Range,
     path::Path,
@@ -34,9 +37,12 @@ pub use self::{
     format::{SegmentName, SegmentRecord},
     maintenance::{MaintenanceReport, SegmentMaintenance},
     read_result::SegmentError,
+    reconciliation::{ArchiveReconciler, ReconciliationReport},
 };
 use self::{
+    archive::ObjectName,
     block_file::{BlockTable, FileSummary},
+    deleted_segments::DeletedSegments,
     directory::{FileKind, SegmentDirectory},
     format::{EncodedIndex, encode_segment},
 };
@@ -66,6 +72,13 @@ pub struct SegmentStore {
     is_changed: AtomicBool,
     /// The records below this number survive a crash.
     durable_recorded_count: AtomicU64,
+    /// The next pass archives from this number on, so that segments which always fail hold up no other.
+    next_archived_number: AtomicU64,
+    deleted_segments: DeletedSegments,
+    /// The additions to `deleted_segments` that the reconciliation has not taken.
+    pending_deletions: Mutex<HashSet<ObjectName>>,
+    /// Those of which a peer has supplied the index file since the start.
+    index_only_names: Mutex<HashSet<SegmentName>>,
 }
 
 /// Whether a read may wait for the object store.
@@ -116,6 +129,10 @@ impl SegmentStore {
             damaged_files: Mutex::default(),
             is_changed: AtomicBool::new(true),
             durable_recorded_count: AtomicU64::default(),
+            next_archived_number: AtomicU64::default(),
+            deleted_segments: DeletedSegments::new(parent),
+            pending_deletions: Mutex::default(),
+            index_only_names: Mutex::default(),
         })
     }
 
@@ -173,6 +190,13 @@ impl SegmentStore {
             }
             SegmentRead::Lost(_) => self.rebuild_index(record, ArchiveAccess::Allowed),
             SegmentRead::Unavailable(error) => SegmentRead::Unavailable(error),
+        }
+    }
+
+    /// Call it with the incarnation id of each applied position.
+    pub(crate) fn set_incarnation(&self, incarnation_id: Option<u128>) {
+        if let Some((archive, id)) = self.archive.as_ref().zip(incarnation_id) {
+            archive.set_owner(id);
         }
     }
 
@@ -255,8 +279,13 @@ impl SegmentStore {
         range: Option<Range<u64>>,
     ) -> io::Result<Bytes> {
         match (source, &self.archive) {
+            (Source::Local(kind), _) if range.is_none() => {
+                let path = self.directory.get_path(record.get_name(), kind);
+                (record.get_summary(kind)).check_file_size(std::fs::metadata(path)?.len())?;
+                self.directory.read_file(record.get_name(), kind, None)
+            }
             (Source::Local(kind), _) => self.directory.read_file(record.get_name(), kind, range),
-            (Source::Archive, Some(archive)) => archive.read_object(record.get_name(), range),
+            (Source::Archive, Some(archive)) => require_object(archive.read_object(record, range)?),
             (Source::Archive, None) => unreachable!("no archive is configured"),
         }
     }
@@ -323,6 +352,11 @@ impl SegmentStore {
         Ok(())
     }
 
+    /// Another copy of the object may have other frames.
+    fn forget_object_table(&self, record: &SegmentRecord) {
+        (self.cache).remove(&CacheKey::Table(record.data.hash, Source::Archive));
+    }
+
     fn lock_damaged_files(&self) -> MutexGuard<'_, BTreeSet<(u64, FileKind)>> {
         self.damaged_files.lock().expect("lock is not poisoned")
     }
@@ -335,6 +369,11 @@ impl SegmentRecord {
             FileKind::Index => &self.index,
         }
     }
+}
+
+/// Turns an object's proven absence into the error of a missing file.
+fn require_object<T>(object: Option<T>) -> io::Result<T> {
+    object.ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, "the object is missing"))
 }
 
 /// Calls `work` for each of `items` on a few threads. Returns the failures in the order of `items`: none

@@ -1,12 +1,14 @@
 //! The keys under which a gateway asks a peer for a segment's files.
 
-use std::io;
+use std::{collections::HashSet, io, sync::MutexGuard};
 
 use bytes::Bytes;
 use frostproof_replication::MissingPart;
 use itertools::Itertools;
 
-use super::{SegmentRead, SegmentRecord, SegmentStore, directory::FileKind};
+use super::{
+    Archive, ObjectName, SegmentName, SegmentRead, SegmentRecord, SegmentStore, directory::FileKind,
+};
 use crate::keys::{Table, parse_sequence};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -15,6 +17,13 @@ pub(crate) enum Part {
     Data = 0,
     LocalData = 1,
     Index = 2,
+}
+
+/// The objects in the configured store, below the cluster's own prefix and below others.
+#[derive(Default)]
+struct Listing {
+    own_names: HashSet<ObjectName>,
+    other_names: HashSet<ObjectName>,
 }
 
 impl Part {
@@ -43,45 +52,29 @@ impl Part {
 }
 
 impl SegmentStore {
-    /// Of an archived segment only the index file is needed. That file also suffices if no peer can
-    /// supply the data file, whose loss must not keep a gateway from joining.
+    /// Of an archived segment only the index file is needed. That file also suffices if the source has
+    /// lost the data file, which must not keep a gateway from joining. `incarnation_id` is the source's.
     pub(crate) fn list_missing_parts(
         &self,
         records: &[SegmentRecord],
+        incarnation_id: Option<u128>,
     ) -> io::Result<Vec<MissingPart>> {
         let mut missing = Vec::new();
         for record in records {
-            missing.extend(
-                (!self
-                    .directory
-                    .has_file(record.get_name(), FileKind::Index)?)
-                .then_some(record),
-            );
+            missing.extend((!self.has_needed_files(record.get_name())?).then_some(record));
         }
-        let list_objects = |record: &&SegmentRecord| {
-            let archive = self.archive.as_ref()?;
-            // A listing may take long, so a store that does not respond is detected first.
-            let result = match archive.check_presence(record.get_name()) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-                _ => archive.list_objects(record.incarnation),
-            };
-            result
-                .inspect_err(|error| tracing::warn!(%error, "cannot list the object store"))
-                .ok()
-        };
-        let archived: std::collections::HashSet<_> =
-            (missing.iter().unique_by(|record| record.incarnation))
-                .filter_map(list_objects)
-                .flatten()
-                .collect();
-        let data_part = match self.archive {
-            Some(_) => Part::LocalData,
-            None => Part::Data,
+        let listing = match &self.archive {
+            Some(archive) if !missing.is_empty() => list_store(archive, incarnation_id, &missing)
+                .inspect_err(|error| tracing::warn!(%error, "cannot list the object store")),
+            _ => Ok(Listing::default()),
         };
         let describe_part = |record: &SegmentRecord| {
-            let parts = match archived.contains(&record.get_name()) {
-                true => [Part::Index, Part::Data],
-                false => [data_part, Part::Index],
+            let name = record.get_name().into();
+            let parts = match &listing {
+                Ok(listing) if listing.own_names.contains(&name) => [Part::Index, Part::Data],
+                Ok(listing) if !listing.other_names.contains(&name) => [Part::Data, Part::Index],
+                // A source without a local copy has verified an object, and the reconciliation checks it.
+                Ok(_) | Err(_) => [Part::LocalData, Part::Index],
             };
             MissingPart {
                 keys: parts.map(|part| part.build_key(record.number)).into(),
@@ -89,6 +82,32 @@ impl SegmentStore {
             }
         };
         Ok(missing.into_iter().map(describe_part).collect())
+    }
+
+    /// Stores a file that [`Self::list_missing_parts`] has asked for.
+    pub(crate) fn store_part(
+        &self,
+        record: &SegmentRecord,
+        part: Part,
+        file: &Bytes,
+    ) -> io::Result<()> {
+        self.import_file(record, part.get_kind(), file)?;
+        if part == Part::Index && self.archive.is_none() {
+            self.lock_index_only_names().insert(record.get_name());
+        }
+        Ok(())
+    }
+
+    /// An index file alone may date from a start with an object store, so its data is asked for once.
+    fn has_needed_files(&self, name: SegmentName) -> io::Result<bool> {
+        Ok(self.directory.has_file(name, FileKind::Index)?
+            && (self.archive.is_some()
+                || self.directory.has_file(name, FileKind::Data)?
+                || self.lock_index_only_names().contains(&name)))
+    }
+
+    fn lock_index_only_names(&self) -> MutexGuard<'_, HashSet<SegmentName>> {
+        self.index_only_names.lock().expect("lock is not poisoned")
     }
 
     /// Returns `None` only if the file is lost, or is not local and `part` asks for a local one. The caller
@@ -107,4 +126,31 @@ impl SegmentStore {
         }
         read.into_option()
     }
+}
+
+/// Lists other prefixes only while one of `records` has no object.
+fn list_store(
+    archive: &Archive,
+    owner: Option<u128>,
+    records: &[&SegmentRecord],
+) -> io::Result<Listing> {
+    let mut listing = Listing::default();
+    let mut unlisted_names: HashSet<ObjectName> = (records.iter())
+        .map(|record| record.get_name().into())
+        .collect();
+    for prefix in
+        (archive.list_prefixes()?.into_iter()).sorted_by_key(|prefix| Some(*prefix) != owner)
+    {
+        if unlisted_names.is_empty() {
+            break;
+        }
+        let names = match Some(prefix) == owner {
+            true => &mut listing.own_names,
+            false => &mut listing.other_names,
+        };
+        names.extend(
+            (archive.list_objects(prefix)?.into_iter()).filter(|name| unlisted_names.remove(name)),
+        );
+    }
+    Ok(listing)
 }

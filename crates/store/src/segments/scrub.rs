@@ -126,7 +126,7 @@ impl SegmentStore {
         self.read_any_copy(record, kind, ArchiveAccess::Allowed, |source| {
             match &self.archive {
                 Some(archive) if source == Source::Archive && !reads_object => {
-                    archive.check_presence(record.get_name()).map(|()| 0)
+                    super::require_object(archive.check_presence(record)?).map(|()| 0)
                 }
                 _ => {
                     let file = self.read_source(record, source, None)?;

@@ -21,12 +21,12 @@ fn list_objects(objects: &InMemory) -> Vec<object_store::path::Path> {
     .unwrap()
 }
 
-fn run_maintenance(store: &Store) -> MaintenanceReport {
+pub(super) fn run_maintenance(store: &Store) -> MaintenanceReport {
     SegmentMaintenance::new(store).run_pass().unwrap().unwrap()
 }
 
 /// Writes a backup as the gateway's command does, and returns the number of copied segments.
-fn write_backup(store: &mut Store, path: &Path, is_incremental: bool) -> usize {
+pub(super) fn write_backup(store: &mut Store, path: &Path, is_incremental: bool) -> usize {
     let (records, segments) = (
         list_records(store),
         BackupSegments::open(path.parent().unwrap()).unwrap(),
@@ -47,7 +47,10 @@ fn write_backup(store: &mut Store, path: &Path, is_incremental: bool) -> usize {
     missing.len()
 }
 
-fn restore_backup(path: &Path, archive: Option<Archive>) -> io::Result<(tempfile::TempDir, Store)> {
+pub(super) fn restore_backup(
+    path: &Path,
+    archive: Option<Archive>,
+) -> io::Result<(tempfile::TempDir, Store)> {
     let directory = tempfile::tempdir()?;
     let mut store = Store::open_with_archive(directory.path(), archive)?;
     assert_eq!(BackupFile::open(path)?.restore_into(&mut store, false)?, 0);
@@ -174,31 +177,23 @@ fn restored_cluster_equals_the_original_and_deletes_only_its_own_objects() {
     workload
         .compare_with(&restore_backup(&path, None).unwrap().1)
         .unwrap();
-    let (_restored_directory, mut restored) =
-        restore_backup(&path, create_archive(&objects)).unwrap();
+    let (original_paths, archive) = (list_objects(&objects), create_archive(&objects).unwrap());
+    archive.set_owner(INCARNATION + 1);
+    let (_restored_directory, mut restored) = restore_backup(&path, Some(archive)).unwrap();
     assert_eq!(
         list_objects(&objects).len(),
-        3,
-        "the restore has replaced the lost object"
+        original_paths.len() + 3,
+        "the restored cluster has its own copy of each object, also of the lost one"
     );
     workload.compare_with(&restored).unwrap();
 
     (0..3).for_each(|_| add_segment(&mut workload));
     workload.catch_up(&mut restored, 10, INCARNATION + 1);
     assert_eq!(run_maintenance(&restored).archived_count, 6);
-    workload.pending.push(workload.requests[0].clone());
-    workload.finish_request();
-    workload.prune_requests(u64::MAX);
+    workload.delete_all_requests();
     workload.catch_up(&mut restored, 10, INCARNATION + 1);
-    run_maintenance(&restored);
-    // Two segments were closed when the backup was taken.
-    let paths = list_objects(&objects);
-    assert_eq!(paths.len(), 5);
-    assert!(
-        paths
-            .iter()
-            .all(|path| path.as_ref().starts_with(&format!("{INCARNATION:032x}/")))
-    );
+    reconciliation::reconcile_store(&restored);
+    assert_eq!(list_objects(&objects), original_paths);
 }
 
 #[test]

@@ -3,6 +3,9 @@
 mod archive;
 mod damage;
 mod disk_reserve;
+mod faulty_store;
+mod object_faults;
+mod reconciliation;
 mod search;
 
 use std::{collections::BTreeSet, io};
@@ -122,6 +125,13 @@ impl Workload {
                 policy_revision: 0,
             });
         }
+    }
+
+    /// Of a workload from [`Self::with_segments`].
+    fn delete_all_requests(&mut self) {
+        self.pending.push(self.requests[0].clone());
+        self.finish_request();
+        self.prune_requests(u64::MAX);
     }
 
     fn add_random_commands(&mut self, step_count: usize) {

@@ -20,7 +20,10 @@ use object_store::{ObjectStore, ObjectStoreExt, aws::AmazonS3Builder, local::Loc
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use super::{backups::connect, dead_gateway::load_config};
+use super::{
+    backups::connect,
+    dead_gateway::{load_config, wait_for_log_line},
+};
 use crate::support::{TestCluster, create_request};
 
 const GATEWAYS: [&str; 3] = ["gateway-0", "gateway-1", "gateway-2"];
@@ -123,6 +126,35 @@ async fn wait_until_archived(cluster: &TestCluster, segment_count: usize) -> Res
     Ok(())
 }
 
+/// Replaces the gateway's `[archive]`, or removes it.
+fn write_archive_settings(cluster: &TestCluster, name: &str, settings: Option<&str>) -> Result<()> {
+    let path = &cluster.cluster.get_node(name)?.config;
+    let text = fs::read_to_string(path)?;
+    let other_settings = text.split("\n[archive]\n").next().unwrap_or_default();
+    let table = settings.map(|settings| format!("\n[archive]\nmax_local_bytes = 0\n{settings}"));
+    Ok(fs::write(
+        path,
+        other_settings.to_owned() + &table.unwrap_or_default(),
+    )?)
+}
+
+async fn restart_with_archive(cluster: &TestCluster, settings: &str) -> Result<()> {
+    for name in GATEWAYS {
+        write_archive_settings(cluster, name, Some(settings))?;
+        cluster.kill_node(name)?;
+        cluster.restart_node(name)?;
+    }
+    cluster.wait_until_ready().await
+}
+
+async fn sign_large_requests(cluster: &TestCluster, indexes: std::ops::Range<usize>) -> Result<()> {
+    for index in indexes {
+        let request = create_request("group-1", &format!("{index:16}").repeat(1 << 16));
+        cluster.client.sign(&request, WAIT_TIMEOUT).await?;
+    }
+    Ok(())
+}
+
 /// `settings` name `objects`, and `set_outage` makes that store fail or work.
 async fn run_archive_procedures(
     cluster: &TestCluster,
@@ -130,36 +162,17 @@ async fn run_archive_procedures(
     objects: &dyn ObjectStore,
     set_outage: impl Fn(bool) -> Result<()>,
 ) -> Result<()> {
-    for name in GATEWAYS {
-        let path = &cluster.cluster.get_node(name)?.config;
-        fs::write(
-            path,
-            format!(
-                "{}\n[archive]\nmax_local_bytes = 0\n{settings}",
-                fs::read_to_string(path)?
-            ),
-        )?;
-        cluster.kill_node(name)?;
-        cluster.restart_node(name)?;
-    }
-    cluster.wait_until_ready().await?;
+    restart_with_archive(cluster, settings).await?;
     let (token, config) = (&cluster.cluster.token, load_config(cluster, GATEWAYS[1]));
     let oldest = create_request("group-0", "the oldest");
     let signed = cluster.client.sign(&oldest, WAIT_TIMEOUT).await?;
-    let sign_large_requests = async |indexes: std::ops::Range<usize>| {
-        for index in indexes {
-            let request = create_request("group-1", &format!("{index:16}").repeat(1 << 16));
-            cluster.client.sign(&request, WAIT_TIMEOUT).await?;
-        }
-        anyhow::Ok(())
-    };
 
     // Two segments are closed and one is open at any time.
     let backups = cluster.cluster.directory.join("backups");
     fs::create_dir(&backups)?;
-    sign_large_requests(0..3 * REQUESTS_PER_SEGMENT + 1).await?;
+    sign_large_requests(cluster, 0..3 * REQUESTS_PER_SEGMENT + 1).await?;
     let first = write_backup_with(&config, &backups, BackupOptions::default()).await?;
-    sign_large_requests(100..100 + REQUESTS_PER_SEGMENT).await?;
+    sign_large_requests(cluster, 100..100 + REQUESTS_PER_SEGMENT).await?;
     wait_until_archived(cluster, 2).await?;
 
     set_outage(true)?;
@@ -321,6 +334,67 @@ async fn history_in_a_directory_survives_an_outage_lost_objects_and_a_restore() 
     run_archive_procedures(&cluster, &settings, &objects, set_outage)
         .await
         .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_follows_a_change_of_the_store_and_a_restore_needs_no_object_of_its_original()
+-> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let [old_store, new_store] = ["old", "new"].map(|name| cluster.cluster.directory.join(name));
+    let [old_settings, new_settings] = [&old_store, &new_store].map(|store| {
+        fs::create_dir(store).unwrap();
+        format!("url = \"file://{}\"", store.display())
+    });
+    restart_with_archive(&cluster, &old_settings).await?;
+    let oldest = create_request("group-0", "the oldest");
+    let signed = cluster.client.sign(&oldest, WAIT_TIMEOUT).await?;
+    sign_large_requests(&cluster, 0..3 * REQUESTS_PER_SEGMENT + 1).await?;
+    wait_until_archived(&cluster, 1).await?;
+
+    cluster.kill_nodes(&GATEWAYS)?;
+    write_archive_settings(&cluster, GATEWAYS[0], None)?;
+    cluster.restart_node(GATEWAYS[0])?;
+    wait_for_log_line(&cluster, GATEWAYS[0], "the configuration has no [archive]").await?;
+    restart_with_archive(&cluster, &new_settings).await?;
+    for name in GATEWAYS {
+        wait_for_log_line(&cluster, name, "no longer needs a previous object store").await?;
+    }
+    fs::remove_dir_all(old_store)?;
+
+    cluster.kill_nodes(&GATEWAYS)?;
+    let source = cluster.cluster.directory.join("source");
+    let data_dir = &cluster.cluster.get_node(GATEWAYS[0])?.data_dir;
+    fs::rename(data_dir, &source)?;
+    fs::create_dir(data_dir)?;
+    GATEWAYS
+        .iter()
+        .try_for_each(|name| cluster.wipe_node(name))?;
+    let original_prefix = fs::read_dir(&new_store)?.next().unwrap()?.path();
+    let config = load_config(&cluster, GATEWAYS[0]);
+    // This restore fails only after it has copied the objects.
+    let edition_path = source.join("loaded-edition.json");
+    let edition = fs::read(&edition_path)?;
+    let mut later_edition: Value = serde_json::from_slice(&edition)?;
+    later_edition["serial"] = json!(99);
+    fs::write(&edition_path, later_edition.to_string())?;
+    let error = restore_backup(&config, &source).await.err().unwrap();
+    ensure!(
+        error.to_string().contains("has loaded serial 99"),
+        "{error:#}"
+    );
+    let objects = LocalFileSystem::new_with_prefix(&new_store)?;
+    assert_eq!(objects.list(None).try_collect::<Vec<_>>().await?.len(), 1);
+    fs::write(&edition_path, edition)?;
+    let (admin_token, _) = restore_backup(&config, &source).await?;
+    fs::remove_dir_all(original_prefix)?;
+    cluster.restart_nodes(&GATEWAYS)?;
+    cluster.wait_until_ready().await?;
+    let client = connect(&cluster, &admin_token);
+    assert_eq!(
+        client.sign(&oldest, WAIT_TIMEOUT).await?.signature,
+        signed.signature
+    );
+    Ok(())
 }
 
 /// Listens only on the loopback address, and returns the endpoint.
