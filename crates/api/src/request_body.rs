@@ -3,7 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use frostproof_formats::{StatementError, validate_statement};
+use frostproof_formats::{StatementError, check_unambiguous, validate_statement};
 use frostproof_protocol::{
     DigestAlgorithm, Format, MinisignStatement, Name, OpenpgpDocument, OpenpgpStatement, Priority,
     PublicKey, RequesterSignature, Statement, json::base64_bytes,
@@ -107,6 +107,8 @@ impl RequestBody {
             StatementError::NotText(_) => Problem::new(ErrorCode::PayloadNotText, error),
             _ => Problem::from_malformed(error.to_string()),
         })?;
+        check_unambiguous(&statement)
+            .map_err(|error| Problem::from_malformed(error.to_string()))?;
         for (field, label) in [
             ("idempotency_key", &self.idempotency_key),
             ("release", &self.release),

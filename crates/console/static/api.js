@@ -24,6 +24,7 @@
  *   signature_file?: string, token_id?: string, token_name?: ?string, pending_detail?: string}} SigningRequest
  * @typedef {{token_name: ?string, token_revoked_at_unix_ms: ?number, hash_algorithm: ?string, digest_hex: ?string,
  *   requester_key: string, source_address: ?string, forwarded_for?: string[], claims?: Record<string, string>,
+ *   subjects?: ?{name: ?string, digests: string[]}[], ambiguity?: string,
  *   payload_bytes: ?number, statement: ?Record<string, string | number>}} Submission
  * @typedef {{start_offset_ms: number, selected: string[], silent: string[], declined: string[],
  *   invalid: string[]}} Attempt

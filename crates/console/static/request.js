@@ -11,6 +11,7 @@ import {
 
 /** The API lists no more rounds of one request. */
 const MAX_ROUND_COUNT = 16;
+const MAX_SUBJECT_COUNT = 100;
 
 export const STATE_CLASS_NAMES = { pending: "warning", signed: "good", refused: "critical" };
 
@@ -101,14 +102,25 @@ function describeRounds(attemptCount, roundCount) {
  * @param {string} id
  * @param {Submission} submission
  */
-function createStatementPanel(id, { statement, hash_algorithm, digest_hex, payload_bytes }) {
+function createStatementPanel(id, { statement, hash_algorithm, digest_hex, payload_bytes, subjects, ambiguity }) {
   if (!statement) return createPanel("Statement", createNote("Retention has deleted it."));
   const { payload } = statement;
   /** @type {[string, Content][]} */
   const fields = Object.entries(statement)
     .filter(([name]) => !["payload", "digest", "hash_algorithm"].includes(name))
     .map(([name, value]) => [name, createUserText(`${value}`)]);
-  if (digest_hex) fields.push(["Digest", createSpan("identifier", `${hash_algorithm}:${digest_hex}`)]);
+  if (ambiguity) fields.push(["Warning", createUserText(ambiguity)]);
+  const namedSubjects = (subjects ?? []).filter(({ name }) => name !== null);
+  for (const { name, digests } of namedSubjects.slice(0, MAX_SUBJECT_COUNT)) {
+    fields.push(["Subject", createUserText(name || "(no name)")]);
+    fields.push(["Subject's digests", createSpan("identifier", createUserText(digests.join(" ")))]);
+  }
+  if (namedSubjects.length > MAX_SUBJECT_COUNT) {
+    const omitted = formatCountOf(namedSubjects.length - MAX_SUBJECT_COUNT, "further subject");
+    fields.push(["Not shown", `${omitted}; "frostproof requests ${id}" lists all`]);
+  }
+  const digestLabel = namedSubjects.length > 0 ? "Statement's digest" : "Digest";
+  if (digest_hex) fields.push([digestLabel, createSpan("identifier", `${hash_algorithm}:${digest_hex}`)]);
   if (typeof payload === "string") {
     const savePayload = () => saveFile(new Blob([decodeBase64(payload)]), `${id}.payload`);
     fields.push(["Payload", createElement("button", { onclick: savePayload }, `Save ${formatCountOf(payload_bytes ?? 0, "byte")}`)]);

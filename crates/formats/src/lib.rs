@@ -26,11 +26,12 @@ mod sshsig;
 mod statement;
 mod subject;
 mod summary;
+mod text_list;
 
 pub use content::FileContent;
 pub use dsse::{DsseEnvelope, DsseSignature, build_dsse_envelope};
 pub use hash_algorithm::HashAlgorithm;
-pub use in_toto::IN_TOTO_PAYLOAD_TYPE;
+pub use in_toto::{AmbiguityError, IN_TOTO_PAYLOAD_TYPE};
 pub use openpgp::{
     OPENPGP_KEY_UNIX_SECONDS, compute_openpgp_fingerprint, encode_openpgp_signature,
 };
@@ -54,4 +55,5 @@ pub use statement::{
     create_next_statement, create_openpgp_statement, create_statement, validate_statement,
 };
 pub use subject::{NameCheck, get_last_component, is_file_name};
-pub use summary::{SubjectSummary, Subjects, get_subjects, list_subjects};
+pub use summary::{SubjectSummary, Subjects, check_unambiguous, get_subjects};
+pub use text_list::TextList;

@@ -9,9 +9,9 @@ use frostproof_protocol::{
 };
 
 use crate::{
-    DsseEnvelope, FileContent, HashAlgorithm, NameCheck, OPENPGP_KEY_UNIX_SECONDS, StatementError,
-    armor, build_dsse_envelope, build_message, compute_key_id, create_openpgp_statement,
-    create_statement, dsse, in_toto, minisign, openpgp,
+    AmbiguityError, DsseEnvelope, FileContent, HashAlgorithm, NameCheck, OPENPGP_KEY_UNIX_SECONDS,
+    StatementError, armor, build_dsse_envelope, build_message, compute_key_id,
+    create_openpgp_statement, create_statement, dsse, in_toto, minisign, openpgp,
     openpgp_file::{self, OpenpgpFile},
     recognition::is_openpgp_signature,
     sshsig::{self, ARMOR_HEADER, ArmoredSignature},
@@ -53,6 +53,8 @@ pub enum SignatureFileError {
     Signature(#[from] SignatureError),
     #[error("the signed payload, of type {0:?}, is not a well-formed in-toto statement")]
     NotInToto(String),
+    #[error(transparent)]
+    Ambiguous(#[from] AmbiguityError),
     #[error("no signed subject has the name {0:?}")]
     SubjectName(String),
     #[error("the file's {} digest is {digest}, which is not the signed digest of {name:?}", algorithm.name)]
@@ -245,9 +247,8 @@ fn verify_dsse(
         return Err(SignatureError(*group_key).into());
     }
 
-    let subjects = in_toto::parse_subjects(&envelope.payload_type, &envelope.payload)
-        .ok_or_else(|| SignatureFileError::NotInToto(envelope.payload_type.clone()))?;
-    match_subjects(subjects, file_name, content)
+    in_toto::check_unambiguous(&envelope.payload_type, &envelope.payload)?;
+    match_subjects(envelope, file_name, content)
 }
 
 fn verify_sshsig(

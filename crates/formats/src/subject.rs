@@ -1,6 +1,12 @@
 //! Matching a file against the subjects of an in-toto statement.
 
-use crate::{FileContent, HashAlgorithm, SignatureFileError, in_toto::Subject};
+use crate::{
+    DsseEnvelope, FileContent, HashAlgorithm, SignatureFileError,
+    in_toto::{Subject, visit_subjects},
+};
+
+/// An error lists at most this many of a subject's algorithms.
+const MAX_LISTED_ALGORITHM_COUNT: usize = 16;
 
 /// URI schemes for artifacts that have no `//`. A file name can contain a colon too, as in
 /// `tool-1:2.0.pkg`, so the syntax alone does not identify such a URI.
@@ -16,10 +22,10 @@ pub enum NameCheck {
     NotApplicable,
 }
 
-impl Subject {
+impl Subject<'_> {
     fn matches_file_name(&self, file_name: &str) -> bool {
         self.name == file_name
-            || is_file_name(&self.name) && get_last_component(&self.name) == file_name
+            || is_file_name(self.name) && get_last_component(self.name) == file_name
     }
 
     fn list_algorithms(&self) -> Vec<HashAlgorithm> {
@@ -31,10 +37,10 @@ impl Subject {
     fn parse_digests(&self) -> Result<Vec<(HashAlgorithm, Vec<u8>)>, SignatureFileError> {
         let mut digests = Vec::new();
         for algorithm in HashAlgorithm::ALL {
-            let Some(value) = self.digest.get(algorithm.name) else {
+            let Some(value) = self.digest.find_value(algorithm.name) else {
                 continue;
             };
-            match value.as_str().and_then(|text| hex::decode(text).ok()) {
+            match value.and_then(|text| hex::decode(text).ok()) {
                 Some(digest) if digest.len() == algorithm.get_digest_bytes() => {
                     digests.push((algorithm, digest));
                 }
@@ -42,7 +48,7 @@ impl Subject {
                 Some(_) if algorithm.name.starts_with("blake2") => {}
                 _ => {
                     return Err(SignatureFileError::MalformedDigest {
-                        name: self.name.clone(),
+                        name: self.name.to_owned(),
                         algorithm,
                     });
                 }
@@ -50,8 +56,13 @@ impl Subject {
         }
         if digests.is_empty() {
             return Err(SignatureFileError::UnsupportedDigests {
-                name: self.name.clone(),
-                algorithms: self.digest.keys().cloned().collect(),
+                name: self.name.to_owned(),
+                algorithms: (self
+                    .digest
+                    .iter_algorithms()
+                    .take(MAX_LISTED_ALGORITHM_COUNT))
+                .map(str::to_owned)
+                .collect(),
             });
         }
         Ok(digests)
@@ -61,25 +72,42 @@ impl Subject {
 /// Succeeds if all supported digests of one subject match `content`. Subjects without a file name
 /// count only if no subject has `file_name`.
 pub(crate) fn match_subjects(
-    mut subjects: Vec<Subject>,
+    envelope: &DsseEnvelope,
     file_name: &str,
     content: impl FileContent,
 ) -> Result<NameCheck, SignatureFileError> {
-    let is_named = |subject: &Subject| subject.matches_file_name(file_name);
-    let name_check = if subjects.iter().any(is_named) {
-        subjects.retain(is_named);
-        NameCheck::Matched
-    } else {
-        subjects.retain(|subject| !is_file_name(&subject.name));
-        NameCheck::Skipped
+    // Each step reads the subjects again, since a list of them can be many times the payload's size.
+    let visit_all = |visit_subject: &mut dyn FnMut(&Subject)| {
+        visit_subjects(&envelope.payload_type, &envelope.payload, visit_subject)
+            .then_some(())
+            .ok_or_else(|| SignatureFileError::NotInToto(envelope.payload_type.clone()))
     };
-    if let Some(required) = content.get_required_algorithm() {
-        let is_checkable = |subject: &Subject| subject.list_algorithms() == [required];
-        if subjects.iter().any(is_checkable) {
-            subjects.retain(is_checkable);
+    let mut has_named = false;
+    visit_all(&mut |subject| has_named |= subject.matches_file_name(file_name))?;
+    let name_check = match has_named {
+        true => NameCheck::Matched,
+        false => NameCheck::Skipped,
+    };
+    let has_matching_name = |subject: &Subject| match has_named {
+        true => subject.matches_file_name(file_name),
+        false => !is_file_name(subject.name),
+    };
+    let required = content.get_required_algorithm();
+    let is_checkable = |subject: &Subject| {
+        required.is_some_and(|required| subject.list_algorithms() == [required])
+    };
+    let mut has_checkable = false;
+    visit_all(&mut |subject| has_checkable |= has_matching_name(subject) && is_checkable(subject))?;
+    let is_candidate =
+        |subject: &Subject| has_matching_name(subject) && (!has_checkable || is_checkable(subject));
+    let mut signed_algorithms = Vec::new();
+    visit_all(&mut |subject| {
+        if is_candidate(subject) {
+            let mut algorithms = subject.list_algorithms();
+            algorithms.retain(|algorithm| !signed_algorithms.contains(algorithm));
+            signed_algorithms.extend(algorithms);
         }
-    }
-    let signed_algorithms = Vec::from_iter(subjects.iter().flat_map(Subject::list_algorithms));
+    })?;
     let mut algorithms = HashAlgorithm::ALL.to_vec();
     algorithms.retain(|algorithm| signed_algorithms.contains(algorithm));
     let file_digests = if algorithms.is_empty() {
@@ -98,14 +126,19 @@ pub(crate) fn match_subjects(
             });
         mismatch.map_or(Ok(name_check), |(&algorithm, digest)| {
             Err(SignatureFileError::SubjectDigest {
-                name: subject.name.clone(),
+                name: subject.name.to_owned(),
                 algorithm,
                 digest: hex::encode(digest),
             })
         })
     };
-    (subjects.iter().map(compare_digests).reduce(Result::or))
-        .unwrap_or_else(|| Err(SignatureFileError::SubjectName(file_name.to_owned())))
+    let mut result = Err(SignatureFileError::SubjectName(file_name.to_owned()));
+    visit_all(&mut |subject| {
+        if result.is_err() && is_candidate(subject) {
+            result = compare_digests(subject);
+        }
+    })?;
+    result
 }
 
 /// Returns the part of a subject's `name` that is compared with a file's name.

@@ -2,50 +2,104 @@
 
 use frostproof_protocol::{DigestAlgorithm, Hash, MinisignStatement, OpenpgpStatement, Statement};
 
-use crate::in_toto;
+use crate::{
+    AmbiguityError, TextList,
+    in_toto::{self, Subject},
+};
 
+/// It takes at most three times the size of its statement.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Subjects {
     /// Of an in-toto statement; a subject without a name yields `""`.
     ///
-    /// The list is empty for every other statement, including one that is malformed or ambiguous, so a
-    /// policy that restricts names must treat an empty list as a mismatch.
-    pub names: Vec<String>,
+    /// The list is empty for every other statement, including a malformed one, so a policy that
+    /// restricts names must treat an empty list as a mismatch.
+    pub names: TextList,
     /// Each as `ALGORITHM:HEX`: those of an in-toto statement's subjects, the file's digest in an
     /// `sshsig` or `minisign` statement, or else the SHA-256 of the payload, if there is one.
-    pub digests: Vec<String>,
+    pub digests: TextList,
+    /// For each subject, the index in `digests` after its last one.
+    digest_ends: Vec<u32>,
 }
 
 /// One subject of an in-toto statement, or the file or payload of any other statement.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SubjectSummary {
-    /// `None` unless the statement is in-toto's.
-    pub name: Option<String>,
-    /// As in [`Subjects`].
-    pub digests: Vec<String>,
+#[derive(Clone, Copy)]
+pub struct SubjectSummary<'a> {
+    subjects: &'a Subjects,
+    index: usize,
 }
 
-pub fn get_subjects(statement: &Statement) -> Subjects {
-    let mut summary = Subjects::default();
-    for subject in list_subjects(statement) {
-        summary.names.extend(subject.name);
-        summary.digests.extend(subject.digests);
+impl<'a> SubjectSummary<'a> {
+    /// Returns `None` unless the statement is in-toto's.
+    pub fn get_name(self) -> Option<&'a str> {
+        self.subjects.names.get(self.index)
     }
-    summary
+
+    pub fn iter_digests(self) -> impl Iterator<Item = &'a str> {
+        let ends = &self.subjects.digest_ends;
+        let start = self.index.checked_sub(1).map_or(0, |index| ends[index]);
+        (start..ends[self.index]).filter_map(|index| self.subjects.digests.get(index as usize))
+    }
+}
+
+impl Subjects {
+    pub fn iter(&self) -> impl Iterator<Item = SubjectSummary<'_>> {
+        (0..self.digest_ends.len()).map(|index| SubjectSummary {
+            subjects: self,
+            index,
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.digest_ends.is_empty()
+    }
+
+    pub fn select_subjects(&self, is_selected: impl Fn(SubjectSummary) -> bool) -> Self {
+        let mut selected = Self::default();
+        for subject in self.iter().filter(|subject| is_selected(*subject)) {
+            selected.push_subject(subject.get_name(), subject.iter_digests());
+        }
+        selected
+    }
+
+    /// Either all subjects have a `name`, or there is only one.
+    fn push_subject<'a>(&mut self, name: Option<&str>, digests: impl IntoIterator<Item = &'a str>) {
+        name.into_iter().for_each(|name| self.names.push(name));
+        (digests.into_iter()).for_each(|digest| self.digests.push(digest));
+        self.digest_ends.push(self.digests.len() as u32);
+    }
+}
+
+/// Fails for an in-toto statement in which a verifier could find other subjects than [`get_subjects`].
+/// No such statement is accepted or signed, but earlier releases may have stored one.
+pub fn check_unambiguous(statement: &Statement) -> Result<(), AmbiguityError> {
+    match statement {
+        Statement::Dsse {
+            payload_type,
+            payload,
+        } => in_toto::check_unambiguous(payload_type, payload),
+        _ => Ok(()),
+    }
 }
 
 /// The gateways' segments are indexed by the result, and all must compute the same files. So it must
 /// never change for a statement that a release has accepted.
-pub fn list_subjects(statement: &Statement) -> Vec<SubjectSummary> {
+pub fn get_subjects(statement: &Statement) -> Subjects {
     let hash_payload = |payload| format!("sha256:{}", Hash::digest(payload));
     let digest = match statement {
         Statement::Dsse {
             payload_type,
             payload,
-        } => match in_toto::parse_subjects(payload_type, payload) {
-            Some(subjects) => return subjects.into_iter().map(summarize_subject).collect(),
-            None => hash_payload(payload),
-        },
+        } => {
+            let mut subjects = Subjects::default();
+            let add_subject = |subject: &Subject| {
+                subjects.push_subject(Some(subject.name), subject.digest.iter_labels());
+            };
+            if in_toto::visit_subjects(payload_type, payload, add_subject) {
+                return subjects;
+            }
+            hash_payload(payload)
+        }
         Statement::Sshsig {
             hash_algorithm,
             digest,
@@ -62,20 +116,9 @@ pub fn list_subjects(statement: &Statement) -> Vec<SubjectSummary> {
             format!("blake2b:{}", hex::encode(digest))
         }
         Statement::Openpgp(OpenpgpStatement::Certification { .. })
-        | Statement::Minisign(MinisignStatement::Comment { .. }) => return Vec::new(),
+        | Statement::Minisign(MinisignStatement::Comment { .. }) => return Subjects::default(),
     };
-    vec![SubjectSummary {
-        name: None,
-        digests: vec![digest],
-    }]
-}
-
-fn summarize_subject(subject: in_toto::Subject) -> SubjectSummary {
-    let digests = subject.digest.iter().filter_map(|(algorithm, value)| {
-        Some([algorithm, ":", &value.as_str()?.to_ascii_lowercase()].concat())
-    });
-    SubjectSummary {
-        digests: digests.collect(),
-        name: Some(subject.name),
-    }
+    let mut subjects = Subjects::default();
+    subjects.push_subject(None, [&*digest]);
+    subjects
 }

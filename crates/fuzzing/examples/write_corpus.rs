@@ -2,7 +2,7 @@
 
 use std::{fs, io, path::Path};
 
-use frostproof_fuzzing::{attestations, bundles, frames, id_tokens, manifests, signer};
+use frostproof_fuzzing::{attestations, bundles, frames, id_tokens, manifests, signer, subjects};
 
 fn main() -> io::Result<()> {
     let corpus_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fuzz/corpus");
@@ -13,6 +13,7 @@ fn main() -> io::Result<()> {
         ("id_tokens", id_tokens::create_seed_inputs()),
         ("manifests", manifests::create_seed_inputs()),
         ("signer", signer::create_seed_inputs()),
+        ("subjects", subjects::create_seed_inputs()),
     ] {
         let directory = corpus_directory.join(target);
         fs::create_dir_all(&directory)?;

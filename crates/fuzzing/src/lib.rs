@@ -11,3 +11,4 @@ pub mod frames;
 pub mod id_tokens;
 pub mod manifests;
 pub mod signer;
+pub mod subjects;

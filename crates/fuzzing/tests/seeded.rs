@@ -2,7 +2,7 @@
 
 use std::panic;
 
-use frostproof_fuzzing::{attestations, bundles, frames, id_tokens, manifests, signer};
+use frostproof_fuzzing::{attestations, bundles, frames, id_tokens, manifests, signer, subjects};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 fn check_seed<T>(seed: u64, input: &[u8], check_input: fn(&[u8]) -> T) -> T {
@@ -61,6 +61,79 @@ fn mutated_attestations_change_no_subject_or_predicate_type() {
         &attestations::create_seed_inputs(),
         attestations::check_input,
     );
+}
+
+#[test]
+fn mutated_statements_have_the_subjects_that_segments_are_indexed_by() {
+    check_mutations(&subjects::create_seed_inputs(), subjects::check_input);
+}
+
+/// Mutations of bytes rarely reach these values, or repeat a key.
+#[test]
+fn generated_statements_have_the_subjects_that_segments_are_indexed_by() {
+    fn create_value(rng: &mut StdRng, depth: u32) -> String {
+        let scalars = [
+            r#""0A""#,
+            r#""""#,
+            r#""\u0041""#,
+            "null",
+            " 0",
+            "-1",
+            "1e308",
+            "1e999",
+            r#""\ud800""#,
+        ];
+        match rng.random_range(0..if depth == 0 { 1 } else { 12 }) {
+            1 => format!("[{}]", create_value(rng, depth - 1)),
+            2 => create_object(rng, depth - 1),
+            3 => {
+                let json = serde_json::to_string(&create_value(rng, depth - 1)).unwrap();
+                let rest = ["", "", "", r#","a":0"#].choose(rng).unwrap();
+                let prefix = ["$", r"\u0024"].choose(rng).unwrap();
+                format!(r#"{{"{prefix}serde_json::private::RawValue":{json}{rest}}}"#)
+            }
+            4 => {
+                let level_count = rng.random_range(120..130);
+                "[".repeat(level_count) + &"]".repeat(level_count)
+            }
+            _ => scalars[rng.random_range(0..9).min(rng.random_range(0..9))].to_owned(),
+        }
+    }
+    fn create_object(rng: &mut StdRng, depth: u32) -> String {
+        let keys = [
+            "",
+            "a",
+            "A",
+            r"\u0061",
+            "a:b",
+            "$serde_json::private::RawValue",
+        ];
+        let entries = (0..rng.random_range(0..5)).map(|_| {
+            format!(
+                r#""{}":{}"#,
+                keys.choose(rng).unwrap(),
+                create_value(rng, depth)
+            )
+        });
+        format!("{{{}}}", Vec::from_iter(entries).join(","))
+    }
+    let parsed_count = (0..20_000).filter(|seed| {
+        let rng = &mut StdRng::seed_from_u64(*seed);
+        let fields = Vec::from_iter((0..rng.random_range(1..3)).map(|_| {
+            match *["digest", "digest", "digest", "Digest", "name", "Name"]
+                .choose(rng)
+                .unwrap()
+            {
+                key @ ("digest" | "Digest") if rng.random_bool(0.9) => {
+                    format!(r#""{key}":{}"#, create_object(rng, 4))
+                }
+                key => format!(r#""{key}":{}"#, create_value(rng, 1)),
+            }
+        }));
+        let payload = subjects::create_payload(&format!("{{{}}},{{}}", fields.join(",")));
+        check_seed(*seed, &payload, subjects::check_input)
+    });
+    assert!((2000..18_000).contains(&parsed_count.count()));
 }
 
 #[test]

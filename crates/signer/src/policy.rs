@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::ensure;
-use frostproof_formats::{get_last_component, is_file_name};
+use frostproof_formats::{TextList, get_last_component, is_file_name};
 use frostproof_node::deserialize_path;
 use frostproof_protocol::{
     Claims, Format, Hash, Manifest, Name, PolicyReason, PublicKey, RequestId, Statement,
@@ -82,7 +82,7 @@ pub struct PolicyQuery {
     /// Chosen by the coordinator, and not covered by the authorization.
     pub request_id: RequestId,
     pub statement_hash: Hash,
-    pub names: Vec<String>,
+    pub names: TextList,
     pub statement: Statement,
 }
 
@@ -138,7 +138,7 @@ impl Policy {
         group: &Name,
         requester: &Name,
         format: Format,
-        names: &[String],
+        names: &TextList,
     ) -> Result<(), PolicyReason> {
         let requesters = self.find_rule(group, |rules| &rules.requesters);
         if requesters.is_some_and(|allowed| !allowed.contains(requester)) {
@@ -150,7 +150,7 @@ impl Policy {
         }
         if let Some(patterns) = self.find_rule(group, |rules| &rules.name_patterns) {
             let patterns = Vec::from_iter(patterns.iter().map(|text| NamePattern::new(text)));
-            let is_allowed = |name: &String| patterns.iter().any(|pattern| pattern.matches(name));
+            let is_allowed = |name: &str| patterns.iter().any(|pattern| pattern.matches(name));
             // A statement without names would otherwise pass every pattern.
             if names.is_empty() || !names.iter().all(is_allowed) {
                 return Err(PolicyReason::NameNotAllowed);

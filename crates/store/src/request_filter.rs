@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use frostproof_formats::{SubjectSummary, list_subjects};
+use frostproof_formats::{Subjects, get_subjects};
 use frostproof_protocol::{Name, PublicKey, RequestId, Statement};
 
 use crate::{RequestHeader, RequestOrigin, RequestResult, RequestStatus};
@@ -77,13 +77,12 @@ impl RequestFilter {
         (self.accepted_unix_ms.as_ref()).is_none_or(|times| times.contains(&accepted_at_unix_ms))
     }
 
-    pub(crate) fn select_subjects(&self, statement: &Statement) -> Vec<SubjectSummary> {
-        let mut subjects = list_subjects(statement);
-        subjects.retain(|subject| {
-            (self.name.is_none() || self.name == subject.name)
-                && (self.digest.as_ref()).is_none_or(|digest| subject.digests.contains(digest))
-        });
-        subjects
+    pub(crate) fn select_subjects(&self, statement: &Statement) -> Subjects {
+        get_subjects(statement).select_subjects(|subject| {
+            (self.name.is_none() || self.name.as_deref() == subject.get_name())
+                && (self.digest.as_ref())
+                    .is_none_or(|digest| subject.iter_digests().any(|other| other == digest))
+        })
     }
 }
 

@@ -15,6 +15,7 @@ mod requests;
 mod retention;
 mod search;
 mod status;
+mod subjects;
 mod submission;
 mod submit;
 mod tokens;

@@ -3,7 +3,7 @@
 use std::{io, ops::RangeInclusive, sync::Arc};
 
 use axum::{Json, extract::State, response::Response};
-use frostproof_formats::{HashAlgorithm, SubjectSummary};
+use frostproof_formats::HashAlgorithm;
 use frostproof_protocol::{Hash, Manifest, PublicKey, RequestId};
 use frostproof_store::{RequestFilter, RequesterFilter, StoreReader};
 use jiff::{civil::date, fmt::temporal::Pieces, tz::Offset};
@@ -13,6 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::{
     attribution::{Attribution, TokenNames},
     page::Page,
+    subjects::{SubjectList, SubjectView},
 };
 use crate::{
     acceptance::Acknowledged,
@@ -70,16 +71,8 @@ struct ListedRequest {
     statement_hash: Hash,
     /// Present if the query has `digest` or `name`: the subjects that match.
     #[serde(skip_serializing_if = "Option::is_none")]
-    subjects: Option<Vec<SubjectView>>,
-}
-
-#[derive(Serialize, ToSchema)]
-#[schema(as = Subject)]
-struct SubjectView {
-    /// Null unless the payload is an in-toto statement.
-    name: Option<String>,
-    /// Each as `ALGORITHM:HEX`.
-    digests: Vec<String>,
+    #[schema(value_type = Option<Vec<SubjectView>>)]
+    subjects: Option<SubjectList>,
 }
 
 /// List or search requests, newest first
@@ -142,11 +135,7 @@ pub(super) async fn list_requests(
             reader.list_requests(&filter, query.cursor, page_size, &caller.token.scope)?;
         let (manifest, mut token_names) = (state.get_manifest(), TokenNames::new(reader));
         let items = page.items.into_iter().map(|status| {
-            let subjects = page.subjects.remove(&status.sequence).map(|subjects| {
-                (subjects.into_iter())
-                    .map(|SubjectSummary { name, digests }| SubjectView { name, digests })
-                    .collect()
-            });
+            let subjects = page.subjects.remove(&status.sequence).map(SubjectList);
             Ok(ListedRequest {
                 attribution: Attribution::new(&status, &mut token_names)?,
                 statement_hash: status.header.statement_hash,

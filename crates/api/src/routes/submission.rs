@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use axum::{Json, extract::State, response::Response};
+use frostproof_formats::{check_unambiguous, get_subjects};
 use frostproof_protocol::{Hash, OpenpgpStatement, Statement};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -11,6 +12,7 @@ use utoipa::ToSchema;
 use super::{
     attribution::{Attribution, TokenNames},
     requests::load_request,
+    subjects::{SubjectList, SubjectView},
 };
 use crate::{
     authentication::Caller, extract::Path, jobs::Jobs, local_state::LocalState, problem::Problem,
@@ -37,6 +39,13 @@ struct ContentView {
     /// Of the payload or the file. Null for an OpenPGP certification and a minisign comment.
     digest_hex: Option<String>,
     payload_bytes: Option<usize>,
+    /// What a search finds the request by: the subjects of an in-toto statement, or else the file or
+    /// the payload. Null once retention has deleted the statement.
+    #[schema(value_type = Option<Vec<SubjectView>>)]
+    subjects: Option<SubjectList>,
+    /// Present if a verifier can find other subjects in the statement. Only earlier releases accepted one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ambiguity: Option<String>,
     /// `format` and its fields, as they were submitted. Null once retention has deleted them.
     #[schema(value_type = Option<Object>)]
     statement: Option<Statement>,
@@ -62,6 +71,8 @@ impl ContentView {
             hash_algorithm,
             digest_hex,
             payload_bytes: payload.map(|payload| payload.len()),
+            subjects: Some(SubjectList(get_subjects(&statement))),
+            ambiguity: (check_unambiguous(&statement).err()).map(|error| error.to_string()),
             statement: Some(statement),
         }
     }

@@ -107,3 +107,25 @@ async fn revoked_token_keeps_its_name_once_all_gateways_can_store_it() {
         );
     }
 }
+
+#[tokio::test]
+async fn submission_shows_its_subjects_and_an_ambiguous_statement_is_rejected() {
+    let (_cluster, leader, _follower) = Cluster::start(Default::default()).await;
+    let submit_subject = async |subject: Value| {
+        let payload = json!({"_type": "https://in-toto.io/Statement/v1", "subject": [subject, {}]});
+        let body = json!({"format": "dsse", "payload_type": "application/vnd.in-toto+json", "payload": STANDARD.encode(payload.to_string())});
+        (leader.client.post("/v1/groups/group-0/requests", &body)).await
+    };
+    let mut subject = json!({"name": "a.tgz", "digest": {"sha256": "0A", "sha512": "1b"}});
+    let request = submit_subject(subject.clone()).await.expect_status(202);
+    assert_eq!(
+        get_submission(&leader.client, &request).await.json["subjects"],
+        json!([{"name": "a.tgz", "digests": ["sha256:0a", "sha512:1b"]}])
+    );
+    subject["Digest"] = json!({"sha256": "2c"});
+    let problem = submit_subject(subject).await.expect_status(400);
+    assert!(
+        problem["detail"].as_str().unwrap().contains("\"Digest\""),
+        "{problem}"
+    );
+}

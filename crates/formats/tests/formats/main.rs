@@ -2,3 +2,4 @@
 
 mod ecosystems;
 mod signature_files;
+mod subjects;

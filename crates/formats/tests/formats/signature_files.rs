@@ -258,7 +258,7 @@ fn subjects_have_the_digest_of_the_file_in_each_format() {
         let statement = create_statement(format, FILE_NAME, "file", &b"abc"[..]).unwrap();
         let digests = get_subjects(&statement).digests;
         assert!(
-            matches!(&digests[..], [digest] if digest.starts_with(prefix)),
+            matches!(Vec::from_iter(digests.iter())[..], [digest] if digest.starts_with(prefix)),
             "{digests:?}"
         );
     }

@@ -38,11 +38,19 @@ type CreateFilter = fn(&Request) -> RequestFilter;
 
 const SEARCHES: [(&str, CreateFilter); 3] = [
     ("digest_search", |request| RequestFilter {
-        digest: get_subjects(&request.statement).digests.pop(),
+        digest: get_subjects(&request.statement)
+            .digests
+            .iter()
+            .last()
+            .map(str::to_owned),
         ..RequestFilter::default()
     }),
     ("name_search", |request| RequestFilter {
-        name: get_subjects(&request.statement).names.pop(),
+        name: get_subjects(&request.statement)
+            .names
+            .iter()
+            .last()
+            .map(str::to_owned),
         ..RequestFilter::default()
     }),
     ("time_search", |request| {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use frostproof_formats::TextList;
 use frostproof_protocol::{
     Claims, Format, Hash, Name, PolicyReason, PublicKey, RequestId, RequesterSignature,
     RoundHeader, Signed,
@@ -111,14 +112,10 @@ impl StatementSummary {
         is_incomplete(&self.digests, self.digest_count.unwrap_or(0))
     }
 
-    pub(crate) fn truncate_list(mut texts: Vec<String>) -> Vec<String> {
-        texts.truncate(MAX_NAME_COUNT);
-        texts.shrink_to(MAX_NAME_COUNT);
-        for text in &mut texts {
-            text.truncate(text.floor_char_boundary(MAX_NAME_BYTES));
-            text.shrink_to(MAX_NAME_BYTES);
-        }
-        texts
+    pub(crate) fn truncate_list(texts: &TextList) -> Vec<String> {
+        (texts.iter().take(MAX_NAME_COUNT))
+            .map(|text| text[..text.floor_char_boundary(MAX_NAME_BYTES)].to_owned())
+            .collect()
     }
 }
 

@@ -70,6 +70,10 @@ impl Signer {
         };
         let (statement, now) = (&batch.statement, self.now.monotonic);
         let format = batch.rounds[0].request.statement.get_format();
+        if statement.is_ambiguous {
+            // No policy could tell which names and digests it allows.
+            return self.decline_by_policy(batch, PolicyReason::NameNotAllowed, Duration::ZERO);
+        }
         if let Err(reason) = self.policy.check_rules(
             statement.group.get_id(),
             &statement.requester,
@@ -202,7 +206,7 @@ impl Signer {
         batch: &mut RoundBatch,
         decline_reason: Option<PolicyReason>,
     ) -> u64 {
-        let Subjects { names, digests } = mem::take(&mut batch.statement.subjects);
+        let Subjects { names, digests, .. } = mem::take(&mut batch.statement.subjects);
         let (statement, request) = (&batch.statement, &batch.rounds[0].request);
         let is_sshsig = request.statement.get_format() == Format::Sshsig;
         let summary = StatementSummary {
@@ -210,10 +214,10 @@ impl Signer {
             format: request.statement.get_format(),
             statement_hash: statement.statement_hash,
             name_count: names.len(),
-            names: StatementSummary::truncate_list(names),
-            digest: digests.first().filter(|_| is_sshsig).cloned(),
+            names: StatementSummary::truncate_list(&names),
+            digest: digests.get(0).filter(|_| is_sshsig).map(str::to_owned),
             digest_count: Some(digests.len()),
-            digests: StatementSummary::truncate_list(digests),
+            digests: StatementSummary::truncate_list(&digests),
             requester: statement.requester.clone(),
             authorization: request.authorization,
             job: statement.job.as_ref().map(|job| job.summary.clone()),

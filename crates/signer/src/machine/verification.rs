@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use frostproof_formats::{Subjects, build_message, get_subjects, validate_statement};
+use frostproof_formats::{
+    Subjects, build_message, check_unambiguous, get_subjects, validate_statement,
+};
 use frostproof_frost::{
     KeyShare, Round, RoundInput, SignatureVerifier, SignedMessage, build_rounds, verify_signatures,
 };
@@ -33,6 +35,8 @@ pub(super) struct AuthorizedStatement {
     /// Set if `requester` is a trusted publisher. `requester_key` is then the job's.
     pub job: Option<Arc<VerifiedJob>>,
     pub subjects: Subjects,
+    /// Whether a verifier could find other subjects than `subjects`.
+    pub is_ambiguous: bool,
 }
 
 impl AuthorizedStatement {
@@ -213,6 +217,7 @@ fn finish_message<'a>(
                 requester: statement.requester_name.clone(),
                 requester_key: rounds[0].request.authorization.requester_key,
                 subjects: get_subjects(&rounds[0].request.statement),
+                is_ambiguous: check_unambiguous(&rounds[0].request.statement).is_err(),
             },
             rounds,
         });

@@ -52,6 +52,25 @@ fn finish_hook_query(
 }
 
 #[test]
+fn declines_ambiguous_statement_without_a_policy() {
+    let mut harness = start_with_policy("");
+    let payload = r#"{"_type":"https://in-toto.io/Statement/v1","subject":[{"name":"a","digest":{"sha256":"00"},"Digest":{"sha256":"11"}}]}"#;
+    let mut request_payload = |payload: String| {
+        let statement = Statement::Dsse {
+            payload_type: frostproof_formats::IN_TOTO_PAYLOAD_TYPE.to_owned(),
+            payload: payload.into(),
+        };
+        request_statement(&mut harness, 0, statement)
+    };
+    assert_policy_decline(
+        &request_payload(payload.to_owned()),
+        PolicyReason::NameNotAllowed,
+    );
+    let reply = request_payload(payload.replace("Digest", "annotations"));
+    assert!(matches!(reply.outcome, RoundOutcome::Share(_)), "{reply:?}");
+}
+
+#[test]
 fn signs_and_logs_policy_decline() {
     let mut harness = start_with_policy("default.requesters = ['gateway-0']");
     let mut request = harness.create_request(0, "a");

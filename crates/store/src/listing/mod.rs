@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use frostproof_formats::SubjectSummary;
+use frostproof_formats::Subjects;
 
 use crate::{
     RequestFilter, RequestStatus, StoreReader, TokenScope, request_lookup::FoundRequest,
@@ -33,7 +33,7 @@ const MAX_ARCHIVE_TIME: Duration = Duration::from_secs(2);
 pub struct Page {
     pub items: Vec<RequestStatus>,
     /// By sequence, the subjects of each item that match the filter's digest and name, if it has either.
-    pub subjects: BTreeMap<u64, Vec<SubjectSummary>>,
+    pub subjects: BTreeMap<u64, Subjects>,
     pub next_cursor: Option<u64>,
 }
 

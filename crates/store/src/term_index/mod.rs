@@ -22,7 +22,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use frostproof_formats::list_subjects;
+use frostproof_formats::{Subjects, get_subjects};
 use frostproof_protocol::{PublicKey, RequestId, Statement};
 use itertools::Itertools;
 use smallvec::SmallVec;
@@ -110,14 +110,13 @@ impl Term {
 
     /// Every subject counts, so that no digest can be hidden behind many others.
     pub(crate) fn from_subjects(statement: &Statement) -> SubjectTerms {
-        let mut terms = SubjectTerms::new();
-        for subject in list_subjects(statement) {
-            let digests = subject.digests.iter();
-            terms.extend(digests.map(|digest| Self::from_label(TermKind::Digest, digest)));
-            terms.extend((subject.name).map(|name| Self::from_label(TermKind::SubjectName, &name)));
-        }
+        let Subjects { names, digests, .. } = get_subjects(statement);
+        let mut terms = SubjectTerms::with_capacity(names.len() + digests.len());
+        terms.extend((digests.iter()).map(|digest| Self::from_label(TermKind::Digest, digest)));
+        terms.extend((names.iter()).map(|name| Self::from_label(TermKind::SubjectName, name)));
         terms.sort_unstable();
         terms.dedup();
+        terms.shrink_to_fit();
         terms
     }
 
