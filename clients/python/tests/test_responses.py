@@ -588,3 +588,13 @@ def test_known_issue_k21_group_that_is_known_to_be_stalled_shares_calls_with_oth
         pytest.fail(f"results is {results}, expected that only the stalled group is not signed")
     shared_calls = [body["requests"] for _, body in server.calls if len(body["requests"]) > 1]
     assert {items[0]["idempotency_key"] for items in shared_calls} == {"0"}
+
+
+def test_follower_resolves_the_end_of_the_feed_without_a_wait(start_server):
+    event = {"cursor": "8", "unix_ms": 1, "type": "token_issued"}
+    server = start_server((200, {}, {"items": [event], "next_cursor": "8", "has_more": False}))
+    end_page = {"items": [], "next_cursor": "7", "has_more": False}
+    server.responses_by_path["/v1/events?limit=1000&cursor=end"] = (200, {}, end_page)
+    with Client(f"http://127.0.0.1:{server.server_port}", "token") as client:
+        assert next(client.list_events("end", follow=True)).cursor == "8"
+    assert len(server.calls) == 2

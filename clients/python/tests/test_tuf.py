@@ -1,5 +1,6 @@
 from dataclasses import replace
 from datetime import datetime, timedelta, timezone
+from hashlib import sha256
 
 import pytest
 from securesystemslib.signer import CryptoSigner, Signer
@@ -79,7 +80,9 @@ def test_signer_submits_the_prepared_request_through_the_given_client(raw_cluste
 def test_signer_returns_no_signature_under_another_key(raw_cluster):
     client, (_, key) = raw_cluster.create_client(), import_key(raw_cluster, "group-1")
     with pytest.raises(InvalidSignatureError, match="group group-0 has the key"):
-        FrostproofSigner("group-0", key, client=client).sign(b"payload")
+        FrostproofSigner("group-0", key, client=client).sign(b"for another group")
+    digest = f"sha256:{sha256(b'for another group').hexdigest()}"
+    assert list(client.list_requests(digest=digest)) == []
 
 
 def test_signer_names_the_cause_of_bad_input(cluster, monkeypatch):

@@ -2,13 +2,15 @@
 //!
 //! No call that starts after a committed revocation gets data. The local token table may lag, so it
 //! is only a filter. A response leaves after a read barrier that began after the call, or after the
-//! commit of the call's own `Authorized` command (`journal/decisions/token-lease.md`).
+//! commit of the call's own `Authorized` command (`journal/decisions/token-lease.md`). A read can then
+//! wait for any time, so [`Authenticator::guard_read`] checks its token again.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use axum::{
-    extract::{FromRef, FromRequestParts},
-    http::{HeaderMap, HeaderValue, header, request::Parts},
+    extract::{FromRef, FromRequestParts, Request},
+    http::{HeaderMap, HeaderValue, StatusCode, header, request::Parts},
+    response::{IntoResponse, Response},
 };
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{Group, Hash, Name};
@@ -174,6 +176,10 @@ impl Submitter {
     }
 }
 
+/// An extension of a call that only reads. Authentication stores the hash of its token's record.
+#[derive(Clone, Default)]
+struct ReaderToken(Arc<OnceLock<Hash>>);
+
 pub(crate) struct Authenticator {
     reader: StoreReader,
     barrier: Arc<ReadBarrier>,
@@ -188,6 +194,28 @@ impl Authenticator {
             barrier,
             id_tokens,
         })
+    }
+
+    /// Replaces the response to a read with 401 if its token is no longer valid. The store applies in
+    /// order, so a response that passes holds nothing that was committed after a revocation.
+    ///
+    /// A waiting call keeps its 202, which withholds the outcome of a request that it read in time.
+    pub async fn guard_read<F: Future<Output = Response>>(
+        &self,
+        mut request: Request,
+        handle: impl FnOnce(Request) -> F,
+    ) -> Response {
+        let token = request.method().is_safe().then(ReaderToken::default);
+        if let Some(token) = &token {
+            request.extensions_mut().insert(token.clone());
+        }
+        let response = handle(request).await;
+        let token_hash = (token.and_then(|token| token.0.get().copied()))
+            .filter(|_| response.status() != StatusCode::ACCEPTED);
+        match token_hash.map(|token_hash| self.check_token(&token_hash)) {
+            Some(Err(problem)) => problem.into_response(),
+            _ => response,
+        }
     }
 
     async fn authenticate_call(
@@ -207,6 +235,9 @@ impl Authenticator {
         if token.limits.is_read_only && !parts.method.is_safe() {
             let detail = format!("token {} is read-only", token.id);
             return Err(Problem::new(ErrorCode::Forbidden, detail));
+        }
+        if let Some(ReaderToken(token_hash)) = parts.extensions.get() {
+            token_hash.get_or_init(|| token.token_hash);
         }
         Ok(Caller {
             token,

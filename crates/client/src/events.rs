@@ -39,12 +39,14 @@ pub struct EventPage {
 impl Client {
     /// Returns the events after `cursor`, which may be `end`, or else the oldest. If there is none and
     /// `waits` is set, the gateway waits a few seconds for one, so a loop of calls follows the feed.
+    ///
+    /// With `end` it never waits, since a repetition at another gateway would skip the events of that time.
     pub async fn list_events(&self, cursor: Option<&str>, waits: bool) -> Result<EventPage, Error> {
         let deadline = compute_deadline(self.lookup_timeout);
         let mut call = Call::new(Method::GET, &["events"])
             .add_query("cursor", cursor)
             .add_query("limit", Some(PAGE_SIZE));
-        if waits {
+        if waits && cursor != Some("end") {
             call = call.set_wait_until(deadline).set_repeated_poll(true);
         }
         self.gateways.execute(&call, deadline).await?.parse_body()

@@ -1023,3 +1023,15 @@ async fn attempts_to_add_a_publisher_share_a_key_that_no_other_call_has() {
     let keys = list_header_values(&log, "idempotency-key");
     assert!(keys[0] == keys[1] && keys[1] != keys[2], "{keys:?}");
 }
+
+#[tokio::test]
+async fn end_of_the_event_feed_is_resolved_without_a_wait() {
+    let page = json!({"items": [], "next_cursor": "7", "has_more": false});
+    let (url, log) = start_gateway(move |_, _| Json(page.clone()).into_response()).await;
+    let client = create_client(&[&url]);
+    for (cursor, expects_wait) in [("end", false), ("7", true)] {
+        client.list_events(Some(cursor), true).await.unwrap();
+        let uri = log.lock().unwrap().last().unwrap().uri.to_string();
+        assert_eq!(uri.contains("wait="), expects_wait, "{uri}");
+    }
+}

@@ -31,7 +31,7 @@ mod text_list;
 pub use content::FileContent;
 pub use dsse::{DsseEnvelope, DsseSignature, build_dsse_envelope};
 pub use hash_algorithm::HashAlgorithm;
-pub use in_toto::{AmbiguityError, IN_TOTO_PAYLOAD_TYPE};
+pub use in_toto::IN_TOTO_PAYLOAD_TYPE;
 pub use openpgp::{
     OPENPGP_KEY_UNIX_SECONDS, compute_openpgp_fingerprint, encode_openpgp_signature,
 };
@@ -39,7 +39,7 @@ pub use predicate::{Predicate, PredicateError, PredicateType, RELEASE_PREDICATE_
 pub use public_key::{
     KeyFormat, PublicKeyError, compute_key_id, encode_public_key, parse_public_key,
 };
-pub use recognition::{has_different_cleartext, is_signature_file};
+pub use recognition::{has_different_cleartext, is_signature_file, may_be_key_file};
 pub use reuse::{DatedSignature, ExistingSignature, VerifiedSignature};
 pub use signature_file::{
     MAX_SIGNATURE_FILE_BYTES, SignatureFile, SignatureFileError, encode_signature_file,
@@ -55,5 +55,5 @@ pub use statement::{
     create_next_statement, create_openpgp_statement, create_statement, validate_statement,
 };
 pub use subject::{NameCheck, get_last_component, is_file_name};
-pub use summary::{SubjectSummary, Subjects, check_unambiguous, get_subjects};
+pub use summary::{AmbiguityError, SubjectSummary, Subjects, check_unambiguous, get_subjects};
 pub use text_list::TextList;

@@ -1,7 +1,8 @@
 //! Recognizes the signature files of any signer or tool, without verifying them.
 
 use base64::{Engine, engine::general_purpose::STANDARD};
-use frostproof_protocol::{Format, Signature, json::parse_json};
+use ed25519_dalek::VerifyingKey;
+use frostproof_protocol::{Format, Signature, SigningKey, get_public_key, json::parse_json};
 
 use crate::{
     DsseEnvelope, FileContent,
@@ -13,6 +14,8 @@ use crate::{
 
 /// Of "SIGNATURE" and "SIGNED MESSAGE".
 const OPENPGP_PREFIX: &[u8] = b"-----BEGIN PGP SIGN";
+const MINISIGN_PUBLIC_KEY_BYTES: usize = 42;
+const MINISIGN_SIGNATURE_BYTES: usize = 74;
 
 /// Returns whether `bytes` start like a signature file that has the extension of `format`. It may
 /// be invalid, or truncated or zeroed as after a power loss.
@@ -37,6 +40,37 @@ pub fn is_signature_file(bytes: &[u8], format: Format) -> bool {
     is_recognized || bytes.iter().all(|&byte| byte == 0)
 }
 
+/// Returns whether `bytes`, which pass [`is_signature_file`], could be a key or another secret too.
+pub fn may_be_key_file(bytes: &[u8]) -> bool {
+    let text = trim_text(bytes);
+    if text.starts_with(UNTRUSTED_PREFIX.as_bytes()) {
+        // minisign's and signify's keys start like their signatures, of which the line may be truncated.
+        let line = text.split(|byte| *byte == b'\n').nth(1).unwrap_or_default();
+        return decode_base64(line).is_some_and(|decoded| {
+            decoded.len() == MINISIGN_PUBLIC_KEY_BYTES || decoded.len() > MINISIGN_SIGNATURE_BYTES
+        });
+    }
+    let is_unstructured = |bytes: &[u8]| {
+        // The first integer of a private key in DER is a version of one byte.
+        let is_der_key = matches!(bytes, [0x30, 0x81, _, 0x02, 1, ..] | [0x30, _, 0x02, 1, ..]);
+        is_binary_signature(bytes)
+            && bytes.iter().any(|byte| *byte != 0)
+            && !(is_ed25519_signature(bytes)
+                || is_ecdsa_signature(bytes) && !is_der_key
+                || is_openpgp_signature(bytes))
+    };
+    is_unstructured(bytes) || decode_base64(text).is_some_and(|bytes| is_unstructured(&bytes))
+}
+
+/// About one in 32 random strings of 64 bytes has a point and a scalar below 2^252, as a signature does.
+fn is_ed25519_signature(bytes: &[u8]) -> bool {
+    let ([first, second], []) = bytes.as_chunks::<32>() else {
+        return false;
+    };
+    let is_key_pair = get_public_key(&SigningKey::from_bytes(first)).0 == *second;
+    VerifyingKey::from_bytes(first).is_ok() && second[31] < 0x10 && !is_key_pair
+}
+
 fn decode_base64(text: &[u8]) -> Option<Vec<u8>> {
     let digits = text
         .iter()
@@ -47,13 +81,19 @@ fn decode_base64(text: &[u8]) -> Option<Vec<u8>> {
 
 fn is_binary_signature(bytes: &[u8]) -> bool {
     let is_rsa = matches!(bytes.len(), 256 | 384 | 512) && str::from_utf8(bytes).is_err();
-    // A DER sequence that starts with an integer.
-    let is_ecdsa = matches!(
+    bytes.len() == size_of::<Signature>()
+        || is_rsa
+        || is_ecdsa_signature(bytes)
+        || is_openpgp_signature(bytes)
+}
+
+/// Matches a DER sequence that starts with an integer.
+fn is_ecdsa_signature(bytes: &[u8]) -> bool {
+    matches!(
         bytes,
         [0x30, 0x81, length, 0x02, rest @ ..] | [0x30, length, 0x02, rest @ ..]
             if usize::from(*length) == rest.len() + 1
-    );
-    bytes.len() == size_of::<Signature>() || is_rsa || is_ecdsa || is_openpgp_signature(bytes)
+    )
 }
 
 /// Matches each form of the header of a signature packet, and then its version (RFC 9580, 4.2).

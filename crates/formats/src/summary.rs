@@ -3,9 +3,17 @@
 use frostproof_protocol::{DigestAlgorithm, Hash, MinisignStatement, OpenpgpStatement, Statement};
 
 use crate::{
-    AmbiguityError, TextList,
+    TextList,
     in_toto::{self, Subject},
 };
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AmbiguityError {
+    #[error("payload is an in-toto statement that verifiers can read differently: {0}")]
+    InToto(String),
+    #[error("trusted_comment is empty, so its signature would also be that of a file with the digest file_signature")]
+    EmptyComment,
+}
 
 /// It takes at most three times the size of its statement.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -70,7 +78,7 @@ impl Subjects {
     }
 }
 
-/// Fails for an in-toto statement in which a verifier could find other subjects than [`get_subjects`].
+/// Fails for a statement in which a verifier could find other subjects than [`get_subjects`].
 /// No such statement is accepted or signed, but earlier releases may have stored one.
 pub fn check_unambiguous(statement: &Statement) -> Result<(), AmbiguityError> {
     match statement {
@@ -78,6 +86,9 @@ pub fn check_unambiguous(statement: &Statement) -> Result<(), AmbiguityError> {
             payload_type,
             payload,
         } => in_toto::check_unambiguous(payload_type, payload),
+        Statement::Minisign(MinisignStatement::Comment { trusted_comment, .. }) if trusted_comment.is_empty() => {
+            Err(AmbiguityError::EmptyComment)
+        }
         _ => Ok(()),
     }
 }

@@ -100,7 +100,6 @@ pub fn check_input(bytes: &[u8]) -> bool {
     // What a lenient parser takes for a statement is either indexed by its subjects or rejected.
     if let Ok(value) = serde_json::from_slice::<Value>(bytes)
         && value["subject"].is_array()
-        && value["_type"] == "https://in-toto.io/Statement/v1"
     {
         assert!(is_statement || check_unambiguous(&statement).is_err());
     }

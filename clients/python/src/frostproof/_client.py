@@ -276,7 +276,9 @@ class Client:
         """
         while True:
             query = {"limit": str(_PAGE_ITEM_COUNT), "cursor": cursor}
-            call = Call("GET", ["events"], query, is_long_poll=follow, is_repeated_poll=follow)
+            # A repetition of "end" at another gateway would skip the events of the time waited.
+            waits = follow and cursor != "end"
+            call = Call("GET", ["events"], query, is_long_poll=waits, is_repeated_poll=waits)
             page = parse_body(EventPage, self._execute_call(call))
             yield from page.items
             if not (page.has_more or follow):

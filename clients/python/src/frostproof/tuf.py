@@ -92,8 +92,14 @@ class FrostproofSigner(Signer):
 
     def _sign_payload(self, client: Client, payload: bytes) -> Signature:
         request = self._prepare_request(SignRequest(self._group, RawStatement(payload)))
-        signed = client.sign_request(request, self._timeout_seconds)
         expected_key = bytes.fromhex(self._public_key.keyval["public"])
+        group_key = parse_public_key(client.get_public_key(request.group, "hex"))
+        if group_key != expected_key:
+            raise InvalidSignatureError(
+                f"nothing was requested: public_key is {expected_key.hex()}, but "
+                f"group {request.group} has the key {group_key.hex()}"
+            )
+        signed = client.sign_request(request, self._timeout_seconds)
         if not RawStatement(payload).is_signed_by(expected_key, signed.signature):
             raise InvalidSignatureError(
                 f"the signature of request {signed.id} is invalid under public_key "

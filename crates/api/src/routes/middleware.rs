@@ -31,11 +31,12 @@ pub(super) async fn run_operation(
 ) -> Response {
     let takes_no_query = (middleware.operations_without_query.get(route.as_str()))
         .is_some_and(|methods| methods.contains(request.method()));
+    let authenticator = &middleware.meter.authenticator;
     let handle = async move |request: Request| {
         if takes_no_query && let Err(problem) = reject_query(request.uri()) {
             return problem.into_response();
         }
-        next.run(request).await
+        (authenticator.guard_read(request, |request| next.run(request))).await
     };
     let meter = |request| meter_response(middleware.meter.clone(), request, handle);
     measure_call(&middleware.metrics, &route, request, meter).await

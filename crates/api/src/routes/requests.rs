@@ -17,7 +17,7 @@ use utoipa::ToSchema;
 
 use crate::{
     acceptance::Acknowledged,
-    authentication::Caller,
+    authentication::{Authenticator, Caller},
     extract::{Path, Query, WaitQuery, parse_header},
     group_binding::resolve_request_group,
     jobs::Jobs,
@@ -65,12 +65,15 @@ pub(super) async fn get_request(
     State(state): State<Arc<LocalState>>,
     State(jobs): State<Arc<Jobs>>,
     State(outcomes): State<Arc<OutcomeWaiter>>,
+    State(authenticator): State<Arc<Authenticator>>,
     caller: Caller,
     Path(id): Path<String>,
     Query(query): Query<WaitQuery>,
 ) -> Result<Response, Problem> {
     let deadline = query.compute_deadline(caller.received_at)?;
     let stored = load_request(&state, &caller, &id).await?;
+    // `Authenticator::guard_read` passes a 202.
+    authenticator.check_token(&caller.token.token_hash)?;
     let sequence = stored.sequence;
     let mut answers = [Acknowledged::from_stored(stored, &state.get_manifest()).map(Box::new)];
     outcomes

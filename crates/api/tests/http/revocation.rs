@@ -214,3 +214,31 @@ async fn revocation_outlasts_the_leases_of_release_0_3() {
     (revoke_token(&leader.client, &issued).await).expect_status(204);
     assert!(started_at.elapsed() > Duration::from_secs(1));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn queued_list_shows_no_request_that_follows_the_revocation_of_its_token() {
+    let (cluster, leader, _) = Cluster::start(Default::default()).await;
+    let item = merge_fields(create_dsse_body("earlier"), json!({"group": "group-0"}));
+    let batch = json!({"requests": vec![item; 500]});
+    (leader.client.post("/v1/batches", batch).await).expect_status(200);
+    let (client, issued) = issue_token(&leader.client, json!({})).await;
+    let mut calls = tokio::task::JoinSet::new();
+    for client in std::iter::repeat_n(client, 200) {
+        calls.spawn(async move {
+            let reply = client
+                .build_call(Method::GET, "/v1/requests?limit=1000")
+                .send();
+            reply.await?.text().await
+        });
+    }
+    assert!((calls.join_next().await.unwrap().unwrap().unwrap()).contains("items"));
+    cluster.commit_command(create_revocation(&issued));
+    let body = create_dsse_body("later");
+    let reply = leader
+        .client
+        .submit_request("group-1", "later-key", &body, 0);
+    reply.await.expect_status(202);
+    // The gateway may close a connection whose token is revoked.
+    let texts = calls.join_all().await.into_iter().flatten();
+    assert_eq!(texts.filter(|text| text.contains("later-key")).count(), 0);
+}

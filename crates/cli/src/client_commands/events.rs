@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use frostproof_check::escape_control_characters;
 use frostproof_client::{Error, Event};
+use frostproof_node::output::check_complete_output;
 use tokio::time::sleep;
 
 use super::{connection::Connection, output::*};
@@ -39,13 +40,15 @@ impl Arguments {
                 }
                 result => result?,
             };
-            for event in &page.items {
+            // No event follows a lost one, so the reader's last cursor is safe to continue from.
+            for event in (page.items.iter()).take_while(|_| check_complete_output().is_ok()) {
                 match self.json {
                     true => println!("{}", serde_json::to_string(event)?),
                     false => println!("{}", escape_control_characters(&format_event(event))),
                 }
             }
-            if !page.has_more && !self.follow {
+            // The program's exit reports a failed write, unless the reader has closed the pipe.
+            if !page.has_more && !self.follow || check_complete_output().is_err() {
                 return Ok(());
             }
             if !page.has_more && page.items.is_empty() {

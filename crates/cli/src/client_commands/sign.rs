@@ -12,7 +12,8 @@ use anyhow::{Result, ensure};
 use frostproof_client::SignRequest;
 use frostproof_formats::{
     DatedSignature, ExistingSignature, FILE_NAMESPACE, HashAlgorithm, OPENPGP_KEY_UNIX_SECONDS,
-    Predicate, create_attestation, create_openpgp_statement, create_statement, validate_statement,
+    Predicate, create_attestation, create_openpgp_statement, create_statement, may_be_key_file,
+    validate_statement,
 };
 use frostproof_protocol::{Format, Name, PublicKey, Statement};
 use frostproof_provision::map_in_parallel;
@@ -271,12 +272,12 @@ impl Arguments {
         let Ok(resolved_path) = signature_path.canonicalize() else {
             return Ok(());
         };
+        let is_replaceable =
+            |bytes: &[u8]| self.format.is_signature_file(bytes) && !may_be_key_file(bytes);
         ensure!(
             signed_path.canonicalize().ok() != Some(resolved_path)
                 && signature_path.is_file()
-                && self
-                    .format
-                    .is_signature_file(&read_signature_bytes(signature_path)?),
+                && is_replaceable(&read_signature_bytes(signature_path)?),
             "--signature would replace {}, which is not a {} signature of another file",
             signature_path.display(),
             self.format

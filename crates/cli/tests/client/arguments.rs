@@ -2,7 +2,7 @@
 
 use std::{fs, io::Write, os::unix::fs::symlink, process::Stdio};
 
-use frostproof_protocol::{Format, Hash};
+use frostproof_protocol::{Format, Hash, SigningKey};
 
 use crate::harness::*;
 
@@ -190,4 +190,40 @@ fn requester_key_is_not_ignored_beside_a_public_key() {
         2,
     );
     assert_contains(&output.stderr, "--requester-key");
+}
+
+#[test]
+fn signature_option_replaces_a_signature_and_no_key() {
+    let [harness, ssh_harness] = [Format::Minisign, Format::Sshsig].map(|format| {
+        let harness = Harness::start_with_formats(&[format]);
+        harness.write_files("file", 2);
+        harness
+    });
+    let public_key = harness.run_command("public-key --group group-0 --format minisign", 0);
+    let secret_key = format!("untrusted comment: secret key\n{}\n", "RWRT".repeat(52));
+    let key_pair = SigningKey::from_bytes(&[7; 32]).to_keypair_bytes();
+    for (format, content) in [
+        ("minisign", public_key.stdout.as_bytes()),
+        ("minisign", public_key.stdout.trim().as_bytes()),
+        ("minisign", secret_key.as_bytes()),
+        ("sshsig", secret_key.as_bytes()),
+        ("sshsig", "5f".repeat(32).as_bytes()),
+        ("sshsig", &key_pair),
+        ("sshsig", &[0xa5; 256]),
+    ] {
+        let harness = if format == "sshsig" {
+            &ssh_harness
+        } else {
+            &harness
+        };
+        fs::write(harness.get_path("key"), content).unwrap();
+        let sign = format!("sign --group group-0 --format {format} --signature key file-0");
+        assert_contains(&harness.run_command(&sign, 1).stderr, "would replace key");
+        assert_eq!(fs::read(harness.get_path("key")).unwrap(), content);
+    }
+    for file_name in ["file-0", "file-1"] {
+        let arguments = format!("--group group-0 --signature signature {file_name}");
+        harness.run_command(&format!("sign --format minisign {arguments}"), 0);
+        harness.run_command(&format!("verify {arguments}"), 0);
+    }
 }

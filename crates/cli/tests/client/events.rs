@@ -1,6 +1,6 @@
 //! `frostproof events`.
 
-use std::{fs, os::unix::process::CommandExt};
+use std::{cell::RefCell, fs, os::unix::process::CommandExt, process::Stdio};
 
 use frostproof::cluster::ProcessGroup;
 use serde_json::Value;
@@ -74,4 +74,22 @@ fn follower_prints_the_loss_and_return_of_a_member_once_across_a_gateway_failure
             .stderr,
         "HTTP 404",
     );
+}
+
+#[test]
+fn follower_ends_when_its_output_fails() {
+    let harness = Harness::start_default();
+    let (reader, closed_pipe) = std::io::pipe().unwrap();
+    drop(reader);
+    let full_device = fs::File::create("/dev/full").unwrap();
+    let process_group = ProcessGroup::new().unwrap();
+    for (output, expected_status) in [(Stdio::from(closed_pipe), 0), (full_device.into(), 1)] {
+        let mut command = harness.create_command("events --follow");
+        command.process_group(process_group.get_id()).stdout(output);
+        let follower = RefCell::new(command.spawn().unwrap());
+        harness.run_command("tokens issue --name event --all-groups", 0);
+        wait_until(|| follower.borrow_mut().try_wait().unwrap().is_some());
+        let status = follower.into_inner().wait().unwrap();
+        assert_eq!(status.code(), Some(expected_status));
+    }
 }

@@ -11,7 +11,6 @@ use serde::{
 };
 use serde_json::Value;
 
-pub use self::subjects::AmbiguityError;
 pub(crate) use self::subjects::{Subject, check_unambiguous, visit_subjects};
 use crate::Predicate;
 

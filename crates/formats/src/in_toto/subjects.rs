@@ -15,19 +15,10 @@ use super::{
     IN_TOTO_PAYLOAD_TYPE, PREDICATE_TYPE_KEYS, PREVIOUS_STATEMENT_TYPE, STATEMENT_TYPE, Text,
     digest_set::DigestSet, is_equal_ignoring_case,
 };
+use crate::AmbiguityError;
 
+/// An error can quote a key or a value of any length.
 const MAX_DETAIL_BYTES: usize = 256;
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("payload is an in-toto statement that verifiers can read differently: {0}")]
-pub struct AmbiguityError(String);
-
-impl AmbiguityError {
-    /// `detail` can quote a key or a value of any length.
-    fn new(detail: &str) -> Self {
-        Self(detail[..detail.floor_char_boundary(MAX_DETAIL_BYTES)].to_owned())
-    }
-}
 
 pub(crate) struct Subject<'a> {
     /// Optional in the specification. Empty when absent, so that a name policy still sees the subject.
@@ -56,11 +47,18 @@ pub(crate) fn check_unambiguous(payload_type: &str, payload: &[u8]) -> Result<()
     let mut ignore_subject = |_: &Subject| {};
     let mut parser = Parser::new(&mut ignore_subject);
     let detail = match parser.parse_payload(payload) {
-        Ok(_) => (parser.ambiguous_key.or(parser.digest.ambiguous_algorithm))
+        Ok(true) => (parser.ambiguous_key.or(parser.digest.ambiguous_algorithm))
             .map(|key| describe_ambiguous_key(&key)),
+        // cosign reads the subjects of any `_type`, but the index would have none.
+        Ok(false) => has_subject_list(payload).then(|| {
+            format!("its _type is neither {STATEMENT_TYPE} nor {PREVIOUS_STATEMENT_TYPE}")
+        }),
         Err(error) => has_subject_list(payload).then(|| error.to_string()),
     };
-    detail.map_or(Ok(()), |detail| Err(AmbiguityError::new(&detail)))
+    detail.map_or(Ok(()), |mut detail| {
+        detail.truncate(detail.floor_char_boundary(MAX_DETAIL_BYTES));
+        Err(AmbiguityError::InToto(detail))
+    })
 }
 
 /// The specification also allows `application/vnd.in-toto.PREDICATE+json`.

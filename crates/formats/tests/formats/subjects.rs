@@ -2,7 +2,7 @@
 
 use frostproof_formats::*;
 use frostproof_protocol::{
-    Hash, MAX_PAYLOAD_BYTES, SigningKey, Statement, get_public_key, sign_message,
+    Hash, MAX_PAYLOAD_BYTES, MinisignStatement, SigningKey, Statement, get_public_key, sign_message,
 };
 
 const CONTENT: &[u8] = b"abc";
@@ -101,6 +101,26 @@ fn ambiguous_statement_fails_the_check_and_does_not_verify() {
     for fields in [r#""materials":{}"#, r#""subject":"a""#, "]"] {
         assert_eq!(check_unambiguous(&create_in_toto(fields)), Ok(()));
     }
+}
+
+#[test]
+fn statement_whose_file_no_search_would_find_fails_the_check() {
+    for type_field in [r#""_type":"https://in-toto.io/Statement/v1.0""#, r#""type":"a""#] {
+        let statement = Statement::Dsse {
+            payload_type: IN_TOTO_PAYLOAD_TYPE.to_owned(),
+            payload: format!(r#"{{{type_field},"subject":[{{"name":"a"}}]}}"#).into(),
+        };
+        let message = check_unambiguous(&statement).unwrap_err().to_string();
+        assert!(message.contains("_type"), "{message}");
+    }
+    let check_comment = |comment: &str| {
+        check_unambiguous(&Statement::Minisign(MinisignStatement::Comment {
+            file_signature: vec![1; 64].into(),
+            trusted_comment: comment.to_owned(),
+        }))
+    };
+    assert_eq!(check_comment(""), Err(AmbiguityError::EmptyComment));
+    assert_eq!(check_comment("a"), Ok(()));
 }
 
 #[test]

@@ -161,6 +161,7 @@ async fn stock_tool_haproxy_repeats_no_call_that_ignores_its_key() -> Result<()>
         (Method::POST, "/v1/tokens"),
         (Method::DELETE, "/v1/tokens/0123"),
         (Method::PUT, "/v1/manifest"),
+        (Method::GET, "/v1/events?wait=3&cursor=end"),
     ] {
         let initial_count = CALL_COUNT.load(SeqCst);
         let send_call = async || {
