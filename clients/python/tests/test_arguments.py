@@ -80,3 +80,12 @@ def test_acl_of_a_key_file_may_name_only_this_user(tmp_path, user_offset, expect
     os.setxattr(key_file, "system.posix_acl_access", struct.pack("<I", 2) + acl)
     with pytest.raises(ValueError, match=f"(: |mode ){expected_message}"):
         read_requester_key(key_file)
+
+
+@pytest.mark.parametrize("parameter", ["group", "release", "token_id", "name", "requester"])
+def test_empty_filter_is_an_error(parameter):
+    with (
+        Client("http://127.0.0.1:1", "token") as client,
+        pytest.raises(ValueError, match=parameter),
+    ):
+        client.list_requests(**{parameter: ""})

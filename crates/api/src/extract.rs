@@ -16,9 +16,9 @@ use crate::problem::Problem;
 pub(crate) const MAX_WAIT_SECONDS: f64 = 300.0;
 const DEFAULT_PAGE_SIZE: usize = 100;
 const MAX_PAGE_SIZE: usize = 1000;
-/// These count as absent, so `?cursor=` requests the first page. An empty `digest` is an error, since
-/// all requests would then seem to have signed it.
-const EMPTY_PARAMETERS: [&str; 12] = [
+/// These count as absent, so `?cursor=` requests the first page. An empty `digest` or `token_id` is an
+/// error, since all requests would then seem to have signed it, or be cancelled for a leak.
+const EMPTY_PARAMETERS: [&str; 11] = [
     "cursor=",
     "format=",
     "group=",
@@ -28,7 +28,6 @@ const EMPTY_PARAMETERS: [&str; 12] = [
     "requester=",
     "since=",
     "state=",
-    "token_id=",
     "until=",
     "wait=",
 ];

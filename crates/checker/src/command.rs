@@ -8,7 +8,7 @@ use std::{
 };
 
 use clap::Parser;
-use frostproof_protocol::{Hash, ManifestDocument};
+use frostproof_protocol::{Hash, ManifestDocument, Name};
 use frostproof_provision::{map_in_parallel, read_manifest};
 use serde::Serialize;
 
@@ -40,6 +40,9 @@ struct Arguments {
     /// The nonce that you chose for that export [default: the directory's, which proves no date]
     #[arg(long, value_name = "HEX", conflicts_with = "bundles")]
     nonce: Option<Hash>,
+    /// The group that you asked for [default: the directory's, which its exporter chose]
+    #[arg(long, conflicts_with = "bundles")]
+    group: Option<Name>,
 }
 
 #[derive(Serialize)]
@@ -67,6 +70,13 @@ fn check_inputs(arguments: &Arguments) -> Result<Outcome, String> {
     let (outcome, result) = if let Some(directory) = &arguments.history {
         let report =
             checker.check_history(&HistoryDirectory(directory.clone()), arguments.nonce)?;
+        if let Some(group) = (arguments.group.as_ref()).filter(|group| **group != report.group.name)
+        {
+            return Err(format!(
+                "the history is that of group {}, expected {group}",
+                report.group.name
+            ));
+        }
         let result = match arguments.json {
             true => write_document(&mut output, &report),
             false => write!(output, "{report}"),

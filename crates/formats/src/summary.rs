@@ -11,7 +11,9 @@ use crate::{
 pub enum AmbiguityError {
     #[error("payload is an in-toto statement that verifiers can read differently: {0}")]
     InToto(String),
-    #[error("trusted_comment is empty, so its signature would also be that of a file with the digest file_signature")]
+    #[error(
+        "trusted_comment is empty, so its signature would also be that of a file with the digest file_signature"
+    )]
     EmptyComment,
 }
 
@@ -86,9 +88,9 @@ pub fn check_unambiguous(statement: &Statement) -> Result<(), AmbiguityError> {
             payload_type,
             payload,
         } => in_toto::check_unambiguous(payload_type, payload),
-        Statement::Minisign(MinisignStatement::Comment { trusted_comment, .. }) if trusted_comment.is_empty() => {
-            Err(AmbiguityError::EmptyComment)
-        }
+        Statement::Minisign(MinisignStatement::Comment {
+            trusted_comment, ..
+        }) if trusted_comment.is_empty() => Err(AmbiguityError::EmptyComment),
         _ => Ok(()),
     }
 }

@@ -38,6 +38,8 @@ pub struct RequesterFilter {
     pub caller_name: String,
     /// Of the tokens with that name, for the requests that were stored without their caller.
     pub token_ids: Vec<String>,
+    /// Of the trusted publishers whose requester key is `key`. Their jobs authorize with keys of their own.
+    pub publisher_ids: Vec<String>,
 }
 
 impl RequestStatus {
@@ -89,6 +91,7 @@ impl RequestFilter {
 impl RequesterFilter {
     pub(crate) fn matches(&self, header: &RequestHeader, origin: Option<&RequestOrigin>) -> bool {
         self.key == Some(header.authorization.requester_key)
+            || origin.is_some_and(|origin| self.publisher_ids.contains(&origin.token_id))
             || origin.is_some_and(|origin| match &origin.caller {
                 Some(caller) => caller.name == self.caller_name,
                 None => self.token_ids.contains(&origin.token_id),

@@ -246,6 +246,10 @@ class Client:
         requester's key or name, or the name of a token or a trusted publisher. `since` and `until`
         need a time zone.
         """
+        labels = {"group": group, "release": release, "token_id": token_id}
+        for parameter, value in (labels | {"name": name, "requester": requester}).items():
+            if value == "":
+                raise ValueError(f"{parameter} is empty, so every request would match")
         return self._iterate_pages(
             Page[RequestStatus],
             "requests",

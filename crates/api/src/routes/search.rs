@@ -46,6 +46,7 @@ pub(super) struct ListQuery {
     #[param(example = "2030-02-01T00:00:00Z")]
     until: Option<String>,
     /// The id of the token that submitted the request, even if it is revoked.
+    #[param(min_length = 1)]
     token_id: Option<String>,
     /// The first 8 to 32 hex digits of a request id.
     #[param(pattern = "^([0-9a-fA-F]{8,32})?$")]
@@ -101,6 +102,11 @@ pub(super) async fn list_requests(
     {
         return Err(Problem::from_malformed(
             "query parameter since is later than until",
+        ));
+    }
+    if query.token_id.as_deref() == Some("") {
+        return Err(Problem::from_malformed(
+            "query parameter token_id is empty: expected a token's id",
         ));
     }
     let filter = RequestFilter {
@@ -166,24 +172,30 @@ fn resolve_requester(
         let mut requesters = manifest.get_document().requesters.iter();
         requesters.find_map(|entry| (*entry.name == *text).then_some(entry.key))
     };
-    let mut token_ids = Vec::new();
-    if reader.may_have_earlier_requests() {
+    let mut filter = RequesterFilter {
+        key: text.parse::<PublicKey>().ok().or_else(find_listed_key),
+        caller_name: text.to_owned(),
+        ..RequesterFilter::default()
+    };
+    let has_earlier_requests = reader.may_have_earlier_requests();
+    if has_earlier_requests || filter.key.is_some() {
         // In this order, so that a concurrent revocation hides no token.
         let tokens = reader.list_tokens();
         let revoked_tokens = reader.list_revoked_tokens()?;
         let records = (tokens.iter().map(|token| &**token))
             .chain(revoked_tokens.iter().map(|token| &token.record));
-        token_ids.extend(
-            records
-                .filter(|token| token.name == text)
-                .map(|token| token.id.clone()),
-        );
+        for record in records {
+            if has_earlier_requests && record.name == text {
+                filter.token_ids.push(record.id.clone());
+            }
+            if (record.scope.get_rule())
+                .is_some_and(|rule| Some(rule.compute_requester_key()) == filter.key)
+            {
+                filter.publisher_ids.push(record.id.clone());
+            }
+        }
     }
-    Ok(RequesterFilter {
-        key: text.parse::<PublicKey>().ok().or_else(find_listed_key),
-        caller_name: text.to_owned(),
-        token_ids,
-    })
+    Ok(filter)
 }
 
 fn parse_id_prefix(prefix: &str) -> Result<RangeInclusive<RequestId>, Problem> {
@@ -210,8 +222,9 @@ fn parse_digest(text: &str) -> Result<String, Problem> {
     let (name, digits) = (text.split_once(':'))
         .filter(|(name, digits)| !name.is_empty() && is_hex(digits))
         .ok_or_else(|| create_error("ALGORITHM:HEX, such as sha256: and 64 hex digits"))?;
+    let normalize_name = |name: &str| name.replace(['-', '_', '/'], "").to_ascii_lowercase();
     let is_named =
-        |algorithm: &HashAlgorithm| algorithm.name.eq_ignore_ascii_case(&name.replace('-', ""));
+        |algorithm: &HashAlgorithm| normalize_name(algorithm.name) == normalize_name(name);
     match HashAlgorithm::ALL.into_iter().find(is_named) {
         Some(algorithm) if algorithm.name != name => Err(create_error(&format!(
             "the algorithm's name {}",

@@ -95,6 +95,14 @@ async fn id_token_has_the_scope_of_its_publisher_until_that_is_removed() {
     job.get_request(&request)
         .await
         .expect_problem(401, "untrusted_issuer");
+    let requester_key = publisher["requester_key"].as_str().unwrap();
+    for (key, expected_count) in [(requester_key, 1), (&"ab".repeat(32), 0)] {
+        let page = leader
+            .client
+            .get(&format!("/v1/requests?requester={key}"))
+            .await;
+        assert_eq!(page.json["items"].as_array().unwrap().len(), expected_count);
+    }
     (Reply::fetch(leader.client.build_call(Method::DELETE, &path)).await)
         .expect_problem(404, "publisher_not_found");
 }

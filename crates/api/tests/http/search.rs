@@ -223,3 +223,21 @@ async fn malformed_search_is_an_error_and_no_empty_list() {
         assert!(detail.contains(expected_detail), "{detail}");
     }
 }
+
+#[tokio::test]
+async fn filter_that_cannot_be_meant_is_an_error() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    let digits = "ab".repeat(32);
+    for (query, expected_text) in [
+        ("token_id=".to_owned(), "token_id is empty"),
+        (format!("digest=sha3-256:{digits}"), "sha3_256"),
+        (format!("digest=SHA-512/256:{digits}"), "sha512_256"),
+    ] {
+        let reply = leader.client.get(&format!("/v1/requests?{query}")).await;
+        assert!(
+            reply.status == 400 && reply.text.contains(expected_text),
+            "{query}: {}",
+            reply.text
+        );
+    }
+}

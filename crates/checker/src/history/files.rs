@@ -19,6 +19,10 @@ pub struct HistoryHeader {
     pub version: u32,
     pub group: Name,
     pub nonce: Hash,
+    /// The members whose lists were complete before the registry's log was read to its end. Release
+    /// 0.4.0 wrote none, and then all count as such.
+    #[serde(default)]
+    pub compared_members: Option<Vec<Name>>,
 }
 
 /// The registry's unsigned word that it has a request.
@@ -33,6 +37,8 @@ pub struct RegistryEntry {
 #[serde(rename_all = "snake_case")]
 pub enum RegistryState {
     Absent,
+    /// Only in lists that were added after the registry's log was read.
+    NotCompared,
     Refused,
     /// When the members were asked.
     Unfinished,
@@ -54,7 +60,7 @@ impl HistoryDirectory {
         self.0.join(format!("members/{member}.jsonl"))
     }
 
-    pub(super) fn read_header(&self) -> Result<HistoryHeader, String> {
+    pub fn read_header(&self) -> Result<HistoryHeader, String> {
         let path = self.get_header_path();
         let bytes = read_file(&path, Access::Public, 4096).map_err(|error| error.to_string())?;
         let header: HistoryHeader =

@@ -123,11 +123,18 @@ impl Checker<'_> {
         );
         let statements = Vec::from_iter(descriptions.into_iter().map(
             |(statement_hash, descriptions)| {
+                let is_compared = (header.compared_members.as_ref()).is_none_or(|compared| {
+                    (descriptions.iter().flat_map(|item| &item.members))
+                        .any(|member| compared.contains(member))
+                });
                 ListedStatement {
                     statement_hash,
-                    registry_state: registry_states
-                        .remove(&statement_hash)
-                        .unwrap_or(RegistryState::Absent),
+                    registry_state: registry_states.remove(&statement_hash).unwrap_or(
+                        match is_compared {
+                            true => RegistryState::Absent,
+                            false => RegistryState::NotCompared,
+                        },
+                    ),
                     authorized_by: (descriptions.iter()).find_map(|item| {
                         Some((*requesters.get(&item.entry.authorization.requester_key)?).clone())
                     }),
@@ -145,7 +152,7 @@ impl Checker<'_> {
         let required_list_count = count_required_lists(group);
         let is_complete = list_count >= required_list_count && unlisted_signed_count == 0;
         let is_logged =
-            |statement: &ListedStatement| statement.registry_state != RegistryState::Absent;
+            |statement: &ListedStatement| statement.registry_state > RegistryState::NotCompared;
         Ok(HistoryReport {
             version: HISTORY_VERSION,
             verdict: match is_complete && statements.iter().all(is_logged) {

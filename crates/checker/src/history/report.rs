@@ -117,10 +117,15 @@ impl HistoryReport {
 impl fmt::Display for HistoryReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (group, list_count) = (&self.group.name, self.list_count);
+        let has_state = |state| (self.statements.iter()).any(|item| item.registry_state == state);
         match (self.verdict, self.is_complete) {
             (Outcome::Proven, _) => writeln!(
                 formatter,
                 "PROVEN: the registry's log has every statement that group {group} has signed."
+            ),
+            (_, true) if !has_state(RegistryState::Absent) => writeln!(
+                formatter,
+                "NOT PROVEN: lists of group {group} were added after the export, and have statements that may be later than it. Run `frostproof history export --update`."
             ),
             (_, true) => writeln!(
                 formatter,
@@ -159,6 +164,13 @@ impl fmt::Display for HistoryReport {
             RegistryState::Absent,
             "Statements that the registry's log lacks",
         )?;
+        if has_state(RegistryState::NotCompared) {
+            self.write_statements(
+                formatter,
+                RegistryState::NotCompared,
+                "Statements of added lists that the export lacks",
+            )?;
+        }
         self.write_statements(
             formatter,
             RegistryState::Refused,

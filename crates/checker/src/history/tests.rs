@@ -35,6 +35,7 @@ impl Export {
             version: HISTORY_VERSION,
             group: export.get_group().get_id().clone(),
             nonce: NONCE,
+            compared_members: None,
         };
         fs::write(
             export.directory.get_header_path(),

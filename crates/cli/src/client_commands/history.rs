@@ -4,6 +4,7 @@ use std::{
     fs::{self, File},
     io::{BufWriter, Write},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -12,7 +13,7 @@ use frostproof_check::{
     count_required_lists, escape_control_characters,
 };
 use frostproof_client::{Client, RequestFilter, RequestState};
-use frostproof_protocol::{Hash, Manifest, Name, RequestId};
+use frostproof_protocol::{Group, Hash, Manifest, Name, RequestId};
 use frostproof_provision::files::{Access, replace_file, write_json};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,9 @@ pub enum Command {
         /// The checker's 32 random bytes in hex, if that is someone else [default: random]
         #[arg(long, value_name = "HEX")]
         nonce: Option<Hash>,
+        /// Keep the lists of the directory's export, and read the registry's log again, after you added a list
+        #[arg(long, conflicts_with = "nonce")]
+        update: bool,
         #[command(flatten)]
         connection: Connection,
     },
@@ -46,8 +50,13 @@ impl Command {
             group,
             output_directory: root,
             nonce,
+            update,
             connection,
         } = self;
+        if update {
+            return update_export(&connection.create_client()?, &group, HistoryDirectory(root))
+                .await;
+        }
         ensure!(
             !fs::read_dir(&root).is_ok_and(|mut entries| entries.next().is_some()),
             "--output-directory {} is not empty",
@@ -57,11 +66,8 @@ impl Command {
             connection.create_client()?,
             nonce.unwrap_or_else(|| Hash(rand::random())),
         );
-        let manifest_bytes = client.get_group_manifest(&group).await?;
-        let manifest =
-            Manifest::from_json(&manifest_bytes).context("the gateway's manifest extract")?;
-        let entry = (manifest.get_group(&group))
-            .context("the gateway's manifest extract lacks the group")?;
+        let (manifest_bytes, manifest) = fetch_manifest(&client, &group).await?;
+        let entry = get_group(&manifest, &group)?;
         let (manifest_path, directory) = (
             root.join("manifest-extract.json"),
             HistoryDirectory(root.clone()),
@@ -87,25 +93,28 @@ impl Command {
             if let Err(cause) = &result {
                 eprintln!("no list of {name}: {}", escape_control_characters(cause));
             }
-            anyhow::Ok(usize::from(result.is_ok()))
+            anyhow::Ok(result.is_ok().then(|| name.clone()))
         };
         let results = stream::iter((0..).zip(&entry.member_names)).map(&export_member);
         let results: Vec<_> = results
             .buffer_unordered(CONCURRENT_MEMBER_COUNT)
             .collect()
             .await;
-        let list_count: usize = results.into_iter().sum::<Result<_>>()?;
+        let members: Vec<_> =
+            (results.into_iter().filter_map(Result::transpose)).collect::<Result<_>>()?;
+        let list_count = members.len();
         export_requests(&client, &group, Some(&first_pass), &mut registry_file).await?;
         registry_file.finish()?;
         let header = HistoryHeader {
             version: HISTORY_VERSION,
-            group,
+            group: group.clone(),
             nonce,
+            compared_members: Some(members),
         };
         write_json(&directory.get_header_path(), Access::Public, &header)?;
 
         print!(
-            "{list_count} of {} members signed a list. To check them, run:\n  frostproof-check --manifest {manifest_path:?} --history {root:?} --nonce {nonce}\n",
+            "{list_count} of {} members signed a list. To check them, run:\n  frostproof-check --manifest {manifest_path:?} --history {root:?} --group {group} --nonce {nonce}\n",
             entry.member_names.len()
         );
         let required_count = count_required_lists(entry);
@@ -115,6 +124,45 @@ impl Command {
         );
         Ok(())
     }
+}
+
+/// Every statement of the lists that are present was accepted before this pass starts.
+async fn update_export(client: &Client, group: &Name, directory: HistoryDirectory) -> Result<()> {
+    let mut header = directory.read_header().map_err(anyhow::Error::msg)?;
+    ensure!(
+        header.group == *group,
+        "--output-directory has the history of group {}, expected {group}",
+        header.group
+    );
+    let manifest = fetch_manifest(client, group).await?.1;
+    let mut members = get_group(&manifest, group)?.member_names.to_vec();
+    members.retain(|name| {
+        fs::metadata(directory.get_list_path(name)).is_ok_and(|file| file.len() > 0)
+    });
+    let path = directory.get_registry_path();
+    let file = File::options().append(true).open(&path);
+    let mut registry_file = LineFile {
+        writer: BufWriter::new(file.with_context(|| format!("cannot open {}", path.display()))?),
+        path,
+    };
+    export_requests(client, group, Some(&None), &mut registry_file).await?;
+    registry_file.finish()?;
+    header.compared_members = Some(members);
+    Ok(replace_file(
+        &directory.get_header_path(),
+        Access::Public,
+        &serde_json::to_vec_pretty(&header)?,
+    )?)
+}
+
+async fn fetch_manifest(client: &Client, group: &Name) -> Result<(Vec<u8>, Manifest)> {
+    let bytes = client.get_group_manifest(group).await?;
+    let manifest = Manifest::from_json(&bytes).context("the gateway's manifest extract")?;
+    Ok((bytes.into(), manifest))
+}
+
+fn get_group<'a>(manifest: &'a Manifest, group: &Name) -> Result<&'a Arc<Group>> {
+    (manifest.get_group(group)).context("the gateway's manifest extract lacks the group")
 }
 
 /// The inner error is the member's or the gateway's, and leaves the other lists usable.

@@ -18,13 +18,13 @@ pub struct Arguments {
     #[arg(long)]
     group: Option<Name>,
     /// Only requests with this release label
-    #[arg(long, value_name = "LABEL")]
+    #[arg(long, value_name = "LABEL", value_parser = NonEmptyStringValueParser::new())]
     release: Option<String>,
     /// Only requests in this state
     #[arg(long, value_parser = ["pending", "signed", "refused"])]
     state: Option<String>,
     /// Only requests that this token submitted, even if it is revoked
-    #[arg(long, value_name = "ID")]
+    #[arg(long, value_name = "ID", value_parser = NonEmptyStringValueParser::new())]
     token_id: Option<String>,
     /// Only requests about this digest of a file or payload, such as sha256:HEX
     #[arg(long, value_name = "ALGORITHM:HEX")]

@@ -3,7 +3,8 @@
 use std::{fs, process::ExitCode};
 
 use frostproof::cluster::NodeRole;
-use frostproof_provision::approvals::Approvals;
+use frostproof_check::{Checker, HistoryDirectory, RegistryState};
+use frostproof_provision::{approvals::Approvals, read_manifest};
 
 use crate::harness::{Harness, assert_contains, wait_until};
 
@@ -55,6 +56,58 @@ fn operators_supply_the_lists_that_the_registry_cannot_collect() {
     }
     assert_eq!(check_history(&nonce), ExitCode::SUCCESS);
     assert_eq!(check_history(&"cd".repeat(32)), ExitCode::from(1));
+}
+
+#[test]
+fn list_that_is_added_later_accuses_no_registry_and_counts_after_an_update() {
+    let mut harness = Harness::start_default();
+    let names = harness.write_files("earlier", 1);
+    harness.run_command(&format!("sign --group group-0 {names}"), 0);
+    harness.kill_signers();
+    let export = "history export --group group-0 --output-directory history";
+    let nonce = "ab".repeat(32);
+    harness.run_command(&format!("{export} --nonce {nonce}"), 1);
+    harness.restart_signers();
+    let names = harness.write_files("later", 1);
+    harness.run_command(&format!("sign --group group-0 {names}"), 0);
+    for node in (harness.cluster.nodes.iter()).filter(|node| node.role == NodeRole::Signer) {
+        let config = node.config.display();
+        let arguments = format!("audit history --config {config} --group group-0 --nonce {nonce}");
+        let output = (harness.create_command_without_timeout(&arguments).output()).unwrap();
+        let path = harness.get_path(&format!("history/members/{}.jsonl", node.name));
+        fs::write(path, output.stdout).unwrap();
+    }
+    let [manifest_path, directory] =
+        ["history/manifest-extract.json", "history"].map(|name| harness.get_path(name));
+    let manifest = read_manifest(&manifest_path).unwrap();
+    let report = Checker::new(&manifest)
+        .check_history(&HistoryDirectory(directory.clone()), None)
+        .unwrap();
+    let mut states = Vec::from_iter(report.statements.iter().map(|item| item.registry_state));
+    states.sort();
+    assert_eq!(states, [RegistryState::NotCompared, RegistryState::Signed]);
+    assert_contains(
+        &report.to_string(),
+        "NOT PROVEN: lists of group group-0 were added",
+    );
+
+    harness.run_command(&format!("{export} --update"), 0);
+    for (group, expected_status) in [("group-0", 0), ("group-1", 2)] {
+        let [manifest, directory] = [&manifest_path, &directory].map(|path| path.to_str().unwrap());
+        let arguments = [
+            "check",
+            "--manifest",
+            manifest,
+            "--history",
+            directory,
+            "--group",
+            group,
+        ];
+        assert_eq!(
+            frostproof_check::run_from(arguments),
+            ExitCode::from(expected_status)
+        );
+    }
 }
 
 /// A signer of another deployment can have the same operator key, and a manifest with a copy of the group.

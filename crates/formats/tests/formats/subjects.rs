@@ -105,7 +105,10 @@ fn ambiguous_statement_fails_the_check_and_does_not_verify() {
 
 #[test]
 fn statement_whose_file_no_search_would_find_fails_the_check() {
-    for type_field in [r#""_type":"https://in-toto.io/Statement/v1.0""#, r#""type":"a""#] {
+    for type_field in [
+        r#""_type":"https://in-toto.io/Statement/v1.0""#,
+        r#""type":"a""#,
+    ] {
         let statement = Statement::Dsse {
             payload_type: IN_TOTO_PAYLOAD_TYPE.to_owned(),
             payload: format!(r#"{{{type_field},"subject":[{{"name":"a"}}]}}"#).into(),

@@ -143,7 +143,10 @@ impl StoreReader {
     fn create_requester_source<'a>(&'a self, filter: &'a RequesterFilter) -> Source<'a> {
         let terms = (filter.key.iter().map(Term::from_requester_key))
             .chain([Term::from_label(TermKind::Caller, &filter.caller_name)])
-            .chain((filter.token_ids.iter()).map(|id| Term::from_label(TermKind::Token, id)));
+            .chain(
+                (filter.token_ids.iter().chain(&filter.publisher_ids))
+                    .map(|id| Term::from_label(TermKind::Token, id)),
+            );
         let is_selected = |recent: &RecentRequest| {
             filter.matches(&recent.request.header, recent.origin.as_deref())
         };

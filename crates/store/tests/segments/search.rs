@@ -104,6 +104,7 @@ fn list_filters() -> Vec<RequestFilter> {
     let any = RequestFilter::default;
     let by_requester = |key, caller_name: String| RequestFilter {
         requester: Some(RequesterFilter {
+            publisher_ids: Vec::new(),
             key,
             token_ids: vec![format!("id-of-{caller_name}")],
             caller_name,
