@@ -73,7 +73,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} rejects new requests for lack of disk space"
-          description: "Grow the file system, or set a period with frostproof retention."
+          description: "Grow the file system, or delete files outside data_dir. While a majority has over half of min_free_disk_bytes, you can also set a period with frostproof retention."
       - alert: FrostproofDamagedValues
         expr: frostproof_gateway_damaged_values > 0 or frostproof_gateway_damaged_segment_files > 0
         for: 10m

@@ -57,7 +57,7 @@ impl ReadBarrier {
             true => BLOCKED_DISK_TIMEOUT,
             false => LOG_TIMEOUT,
         };
-        let mut cause = match timeout(duration, barrier).await {
+        let cause = match timeout(duration, barrier).await {
             Ok(Some(Ok(()))) => return Ok(()),
             Ok(Some(Err(error))) => error.to_string(),
             Ok(None) => ISOLATED_CAUSE.to_owned(),
@@ -65,11 +65,7 @@ impl ReadBarrier {
                 format!("no leader answered, or the log was not applied, within {duration:?}")
             }
         };
-        if let Some(unreadiness) = describe_unreadiness(&self.log.get_status())
-            && !cause.contains(&unreadiness)
-        {
-            cause = format!("{unreadiness}; {cause}");
-        }
+        let cause = add_unreadiness(cause, &self.log.get_status());
         let detail = format!("this gateway cannot confirm that its state is current: {cause}");
         Err(Problem::new(ErrorCode::Unavailable, detail))
     }
@@ -109,7 +105,15 @@ impl ReadBarrier {
     }
 }
 
-/// Returns why the gateway is not ready, for `/readyz` and for each call whose barrier fails.
+/// Puts the reason why the gateway is not ready before the `cause` of a failed barrier or commit.
+pub(crate) fn add_unreadiness(cause: String, status: &Status) -> String {
+    match describe_unreadiness(status) {
+        Some(unreadiness) if !cause.contains(&unreadiness) => format!("{unreadiness}; {cause}"),
+        _ => cause,
+    }
+}
+
+/// Returns why the gateway is not ready.
 pub(crate) fn describe_unreadiness(status: &Status) -> Option<String> {
     Some(match (status.gate.is_open(), status.leader_index) {
         _ if status.is_ready() => return None,

@@ -8,6 +8,7 @@ use frostproof_store::{Command, Response, TokenRecord, unpack_responses};
 use tokio::time::Instant;
 
 use crate::{
+    barrier::add_unreadiness,
     command_log::CommandLog,
     isolation::{ISOLATED_CAUSE, IsolationMonitor},
     limits::LOG_TIMEOUT,
@@ -123,6 +124,7 @@ impl Proposer {
             Ok(None) => ISOLATED_CAUSE.to_owned(),
             Err(_) => format!("no majority of gateways confirmed it within {LOG_TIMEOUT:?}"),
         };
+        let cause = add_unreadiness(cause, &self.log.get_status());
         let detail = format!("the commit is not confirmed: {cause}");
         Err(Problem::new(ErrorCode::Unavailable, detail))
     }

@@ -1,29 +1,27 @@
-//! A backup is a snapshot stream and the data files of its segments. Those either follow the stream in
-//! the same file, each with its kind and length in front, or are in `segments/` beside it, where
-//! several backups share them. A segment whose data was lost is represented by its index file. The
-//! shared directory has that file of every segment, so that one damaged data file costs only its requests.
+//! A backup is a snapshot stream and the files of its segments. Those are either in the same file
+//! (`backup_layout`), or in `segments/` beside it, where several backups share them. Each segment has
+//! its index file too, so that a damaged or lost data file costs only its requests.
 
 use std::{
-    collections::{HashMap, HashSet},
-    fs::File,
-    io::{self, BufRead, BufReader, Read, Seek, Write},
-    os::unix::fs::FileExt,
-    path::Path,
+    collections::HashSet,
+    fs::{self, File},
+    io::{self, BufReader, Read, Write},
+    path::{Path, PathBuf},
     sync::atomic::{AtomicUsize, Ordering},
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use frostproof_replication::{SnapshotSink, StateMachine};
 use itertools::Itertools;
 
 use crate::{
     DiskBackend, Store, StoreReader,
-    backend::Backend,
+    backend::{Backend, is_transient},
+    backup_layout::{BackupLayout, LayoutWriter},
     disk_reserve::WriteClass,
     segments::{
         ArchiveAccess, SegmentName, SegmentRead, SegmentRecord, check_failures,
-        directory::{FileKind, SegmentDirectory},
+        directory::{DIRECTORY_NAME, FileKind, SegmentDirectory},
         parts::Part,
         run_in_parallel, select_losses,
         tables::{scan_parts, scan_segment_records},
@@ -44,11 +42,9 @@ pub struct BackupSegments(SegmentDirectory);
 
 /// A backup whose stream was verified.
 pub struct BackupFile {
-    file: File,
-    records: Vec<SegmentRecord>,
-    /// The kind, offset and length of each file that follows the stream.
-    attached_files: HashMap<SegmentName, (FileKind, u64, u32)>,
-    shared_files: SegmentDirectory,
+    layout: BackupLayout,
+    /// Has `segments/`, unless the file has the segments itself.
+    directory: PathBuf,
 }
 
 impl BackupSummary {
@@ -91,27 +87,35 @@ impl BackupSegments {
         Ok(Self(files))
     }
 
-    /// Returns those of `records` that lack a file, or that `is_verified` selects and that have a damaged one.
+    /// Returns those of `records` that lack their data file, or that `is_verified` selects and that have a
+    /// damaged one. It replaces a missing or damaged index file. An error of `is_verified` ends it.
     pub fn list_missing(
         &self,
         records: &[SegmentRecord],
-        is_verified: impl Fn(&SegmentRecord) -> bool,
-    ) -> Vec<SegmentRecord> {
-        let is_present = |record: &SegmentRecord| {
-            let (name, is_verified) = (record.get_name(), is_verified(record));
-            let verify_file = |kind| {
-                let file = self.0.read_file(name, kind, None)?;
-                match kind {
-                    FileKind::Data => record.verify_data(&file),
-                    FileKind::Index => record.decode_entries(&file).map(drop),
-                }
+        is_verified: impl Fn(&SegmentRecord) -> io::Result<bool> + Sync,
+    ) -> io::Result<Vec<SegmentRecord>> {
+        // `None` is a missing or damaged file.
+        let check_segment = |record: &SegmentRecord| -> Result<(), Option<io::Error>> {
+            let name = record.get_name();
+            let has_file = |kind| self.0.has_file(name, kind);
+            if !is_verified(record)? && has_file(FileKind::Data)? && has_file(FileKind::Index)? {
+                return Ok(());
+            }
+            let read_file = |kind| self.0.read_whole_file(record, kind);
+            let select_failure = |error: io::Error| {
+                (is_transient(&error) || error.kind() == io::ErrorKind::PermissionDenied)
+                    .then_some(error)
             };
-            [FileKind::Data, FileKind::Index].into_iter().all(|kind| {
-                self.0.has_file(name, kind).unwrap_or(false)
-                    && (!is_verified || verify_file(kind).is_ok())
-            })
+            let data_file = read_file(FileKind::Data).map_err(select_failure)?;
+            if (read_file(FileKind::Index).and_then(|file| record.decode_entries(&file))).is_ok() {
+                return record.verify_data(&data_file).map_err(select_failure);
+            }
+            let index = record.derive_index(&data_file).map_err(select_failure)?;
+            Ok((self.0).write_file(name, FileKind::Index, &index.file, WriteClass::Background)?)
         };
-        Vec::from_iter((records.iter().filter(|record| !is_present(record))).cloned())
+        (run_in_parallel(records, check_segment).into_iter())
+            .map(|(record, failure)| failure.map_or_else(|| Ok(record.clone()), Err))
+            .collect()
     }
 
     /// Also writes the index file. Fails with `InvalidData` unless a restore would accept `file`.
@@ -134,22 +138,34 @@ impl BackupSegments {
         )
     }
 
-    /// Appends the files of `records` to a snapshot stream, and removes each, so they need no room twice.
+    /// Completes a backup that has its segments. `writer` appends to the file of `stream`. It removes the
+    /// files of `records`, so they need no room twice.
     pub fn move_files_to(
         &self,
         records: &[SegmentRecord],
-        writer: &mut impl Write,
+        stream: &File,
+        writer: impl Write,
     ) -> io::Result<()> {
-        for record in records {
+        let mut writer = LayoutWriter::new(stream, writer)?;
+        let rounds = match writer.is_for_earlier_release()? {
+            true => [FileKind::Data, FileKind::Index],
+            false => [FileKind::Index, FileKind::Data],
+        };
+        for (round, record) in rounds.into_iter().cartesian_product(records) {
             let name = record.get_name();
-            let kind = match self.0.has_file(name, FileKind::Data)? {
-                true => FileKind::Data,
+            let kind = match self.0.has_file(name, round)? {
+                true => round,
                 false => FileKind::Index,
             };
-            (kind, &self.0.read_file(name, kind, None)?[..]).serialize(writer)?;
-            self.0.remove_file(name, kind)?;
+            writer.write_frame(kind, &self.0.read_whole_file(record, kind)?)?;
+            if round == FileKind::Data {
+                self.0.remove_file(name, FileKind::Data)?;
+            }
+            if round == rounds[1] {
+                self.0.remove_file(name, FileKind::Index)?;
+            }
         }
-        Ok(())
+        writer.finish_file()
     }
 
     pub fn remove_files_except(&self, names: &HashSet<SegmentName>) -> io::Result<()> {
@@ -163,24 +179,39 @@ impl BackupSegments {
 }
 
 impl BackupFile {
-    /// Reads the stream, and none of the segments.
+    /// Reads the stream, and none of the segments. Shared ones are beside the target of a symbolic link,
+    /// or else beside the link.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let mut reader = BufReader::new(File::open(path)?);
-        let records = read_segment_records(&mut reader)?;
-        let mut attached_files = HashMap::new();
-        if !reader.fill_buf()?.is_empty() {
-            for record in &records {
-                let (kind, length) = <(FileKind, u32)>::deserialize_reader(&mut reader)?;
-                attached_files.insert(record.get_name(), (kind, reader.stream_position()?, length));
-                reader.seek_relative(length.into())?;
-            }
+        let layout = BackupLayout::open(File::open(path)?)?;
+        let mut directory = fs::canonicalize(path)?.with_file_name("");
+        if !directory.join(DIRECTORY_NAME).try_exists()? {
+            directory = fs::canonicalize(std::path::absolute(path)?.with_file_name(""))?;
         }
-        Ok(Self {
-            file: reader.into_inner(),
-            records,
-            attached_files,
-            shared_files: SegmentDirectory::new(&path.with_file_name("")),
-        })
+        Ok(Self { layout, directory })
+    }
+
+    /// Completes a backup whose segments are shared. `writer` appends to the file of `stream`.
+    pub fn append_state_copy(stream: &File, writer: impl Write) -> io::Result<()> {
+        let writer = LayoutWriter::new(stream, writer)?;
+        match writer.is_for_earlier_release()? {
+            true => Ok(()),
+            false => writer.finish_file(),
+        }
+    }
+
+    /// By ascending number.
+    pub fn get_records(&self) -> &[SegmentRecord] {
+        &self.layout.records
+    }
+
+    /// Returns whether only the second copy of the stream is intact.
+    pub fn has_damaged_state(&self) -> bool {
+        self.layout.has_damaged_stream()
+    }
+
+    /// Returns whether a restore reads the shared segments of `directory`.
+    pub fn uses_segments_in(&self, directory: &Path) -> io::Result<bool> {
+        Ok(!self.layout.has_frames() && self.directory == fs::canonicalize(directory)?)
     }
 
     /// Verifies a stream, and returns the segments that it names.
@@ -199,8 +230,14 @@ impl BackupFile {
 
     /// Returns the verified data file of a segment.
     pub fn read_data_file(&self, record: &SegmentRecord) -> io::Result<Bytes> {
-        let file = self.read_file(record.get_name(), FileKind::Data)?;
+        let file = self.read_file(record, FileKind::Data)?;
         record.verify_data(&file).map(|()| file)
+    }
+
+    /// Returns the verified index file of a segment.
+    pub fn read_index_file(&self, record: &SegmentRecord) -> io::Result<Bytes> {
+        let file = self.read_file(record, FileKind::Index)?;
+        record.decode_entries(&file).map(|_| file)
     }
 
     /// Loads the stream into a temporary store in `directory`, and returns its log index and summary.
@@ -221,15 +258,14 @@ impl BackupFile {
     /// Older segments go to the store's archive at once, so they need no room on its disk.
     pub fn restore_into(&self, store: &mut Store, accepts_data_loss: bool) -> io::Result<usize> {
         let mut sink = store.create_snapshot_sink()?;
-        (&self.file).rewind()?;
-        sink.read_from(&mut &self.file)?;
+        sink.read_from(&mut self.layout.open_stream()?)?;
         let segments = (store.backend.get_segments().cloned()).expect("the store has segments");
-        let first_local_number = segments.find_first_local_number(&self.records);
+        let first_local_number = segments.find_first_local_number(self.get_records());
         let lost_count = AtomicUsize::new(0);
-        check_failures(run_in_parallel(&self.records, |record| {
+        check_failures(run_in_parallel(self.get_records(), |record| {
             let name = record.get_name();
             // The outer error is of the store's disk, and the inner one of the backup.
-            let import_file = |kind| match self.read_file(name, kind) {
+            let import_file = |kind| match self.read_file(record, kind) {
                 Ok(file) => match segments.import_file(record, kind, &file) {
                     Err(error) if error.kind() != io::ErrorKind::InvalidData => Err(error),
                     result => Ok(result),
@@ -260,7 +296,7 @@ impl BackupFile {
                     return Ok(());
                 }
                 Ok(()) => "; pass --accept-data-loss to keep only the ids of its requests",
-                Err(_) => "",
+                Err(_) => "; the backup has no intact copy of its ids either, so use another one",
             };
             let message = format!("segment {name}: {error}{remedy}");
             Err(io::Error::new(error.kind(), message))
@@ -269,28 +305,18 @@ impl BackupFile {
         Ok(lost_count.into_inner())
     }
 
-    fn read_file(&self, name: SegmentName, kind: FileKind) -> io::Result<Bytes> {
-        let Some(&(attached_kind, offset, length)) = self.attached_files.get(&name) else {
-            return (self.shared_files.read_file(name, kind, None)).map_err(|error| {
-                let path = self.shared_files.get_path(name, kind);
-                io::Error::new(error.kind(), format!("{}: {error}", path.display()))
-            });
-        };
-        if attached_kind != kind {
-            return Err(io::Error::new(
-                io::ErrorKind::NotFound,
-                "the backup was written without that file",
-            ));
+    fn read_file(&self, record: &SegmentRecord, kind: FileKind) -> io::Result<Bytes> {
+        let (name, records) = (record.get_name(), self.get_records());
+        let index = records.partition_point(|record| record.number < name.number);
+        if self.layout.has_frames() && records.get(index).map(SegmentRecord::get_name) == Some(name)
+        {
+            return self.layout.read_file(index, kind);
         }
-        if offset + u64::from(length) > self.file.metadata()?.len() {
-            return Err(io::Error::new(
-                io::ErrorKind::UnexpectedEof,
-                "the backup is truncated",
-            ));
-        }
-        let mut bytes = vec![0; length as usize];
-        self.file.read_exact_at(&mut bytes, offset)?;
-        Ok(bytes.into())
+        let shared_files = SegmentDirectory::new(&self.directory);
+        (shared_files.read_whole_file(record, kind)).map_err(|error| {
+            let path = shared_files.get_path(name, kind);
+            io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+        })
     }
 }
 

@@ -16,6 +16,7 @@ mod activity;
 mod apply;
 mod backend;
 mod backup;
+mod backup_layout;
 mod checkpoint;
 mod cluster_view;
 mod command;

@@ -63,6 +63,8 @@ pub struct ModelReplica {
     pub is_partitioned: AtomicBool,
     /// While partitioned, calls wait for a leader in place of failing.
     pub is_blocking: AtomicBool,
+    /// Proposals fail, and read barriers do not.
+    pub is_disk_full: AtomicBool,
     /// Read barriers wait for this lock.
     pub barrier_lock: tokio::sync::Mutex<()>,
     pub started_barrier_count: tokio::sync::watch::Sender<usize>,
@@ -147,6 +149,9 @@ impl CommandLog for ModelReplica {
     ) -> BoxFuture<'_, Result<Committed, LogError>> {
         Box::pin(async move {
             self.reach_leader().await?;
+            if self.is_disk_full.load(Ordering::Relaxed) {
+                return Err(LogError("it timed out".into()));
+            }
             let barrier = self.proposal_barrier.lock().unwrap().take();
             if let Some(barrier) = barrier {
                 barrier.wait().await;
@@ -193,6 +198,7 @@ impl CommandLog for ModelReplica {
             leading_term: (self.gateway_index == 0).then_some(1),
             voter_names: Arc::new(voter_names.collect()),
             gate: GateState::Open,
+            is_disk_blocked: self.is_disk_full.load(Ordering::Relaxed),
             ..Status::default()
         }
     }
@@ -440,6 +446,7 @@ impl Cluster {
             log: self.log.clone(),
             gateway_index,
             is_partitioned: false.into(),
+            is_disk_full: AtomicBool::default(),
             is_blocking: false.into(),
             barrier_lock: Default::default(),
             started_barrier_count: Default::default(),

@@ -10,6 +10,15 @@ async fn put_retention(client: &Client, body: Value) -> Reply {
 }
 
 #[tokio::test]
+async fn failed_commit_names_a_full_disk() {
+    let (_cluster, leader, _follower) = Cluster::start(Default::default()).await;
+    (leader.replica.is_disk_full).store(true, std::sync::atomic::Ordering::Relaxed);
+    let reply = put_retention(&leader.client, json!({"period_seconds": 60})).await;
+    let detail = reply.expect_status(503)["detail"].to_string();
+    assert!(detail.contains("its disk is blocked or full"), "{detail}");
+}
+
+#[tokio::test]
 async fn admin_sets_the_period_through_any_gateway() {
     let (_cluster, leader, follower) = Cluster::start(Default::default()).await;
     let retention = follower

@@ -40,10 +40,13 @@ pub enum GatewayCommand {
         /// A directory of incremental backups, or a new file that holds everything
         #[arg(long, value_name = "PATH")]
         output: PathBuf,
-        /// Read all segments that the directory already has, not only a sample, and replace the damaged ones
-        #[arg(long)]
+        /// Of the segments that the directory already has, read only a sample; this is quicker, and may miss damage
+        #[arg(long, conflicts_with = "verify_all")]
+        verify_sample: bool,
+        /// The default; accepted for scripts of release 0.4.0
+        #[arg(long, hide = true)]
         verify_all: bool,
-        /// Continue without the data of segments that the gateway cannot supply
+        /// Continue without the data of segments that the gateway cannot supply, and succeed although an earlier backup is damaged
         #[arg(long)]
         skip_lost_segments: bool,
     },
@@ -105,12 +108,13 @@ impl GatewayCommand {
             Self::Backup {
                 node,
                 output,
-                verify_all,
+                verify_sample,
+                verify_all: _,
                 skip_lost_segments,
             } => {
                 let config = Config::load(node.config)?;
                 let options = BackupOptions {
-                    verifies_all_segments: verify_all,
+                    verifies_sample: verify_sample,
                     skips_lost_segments: skip_lost_segments,
                 };
                 let result = tokio::select! {
@@ -119,7 +123,13 @@ impl GatewayCommand {
                 };
                 let report = result.context("cannot write the backup")?;
                 let content = describe_backup(&report.summary)?;
-                eprintln!("Wrote and verified {}: {content}.", report.path.display());
+                let path = report.path.display();
+                match verify_sample {
+                    true => {
+                        eprintln!("Wrote {path}, and verified a sample of its segments: {content}.")
+                    }
+                    false => eprintln!("Wrote and verified {path}: {content}."),
+                }
                 if report.segment_count > 0 {
                     eprintln!(
                         "Copied {} of its {} segments.",
@@ -129,6 +139,14 @@ impl GatewayCommand {
                 if report.lost_count > 0 {
                     eprintln!("It lacks the data of {} segments.", report.lost_count);
                 }
+                for description in &report.damaged_backups {
+                    eprintln!("Earlier backups: {description}.");
+                }
+                ensure!(
+                    report.damaged_backups.is_empty() || skip_lost_segments,
+                    "the new backup is complete, but earlier ones are damaged: repair them from another copy, \
+                     delete them, or pass --skip-lost-segments"
+                );
             }
             Self::Repair {
                 node,

@@ -2,36 +2,42 @@
 
 use std::{
     collections::HashSet,
+    convert::Infallible,
     fs::{self, File},
     io::{self, BufWriter, Read, Seek, SeekFrom, Write},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
-use frostproof_node::get_unix_ms;
+use frostproof_node::{get_free_disk_bytes, get_unix_ms};
 use frostproof_replication::OperatorClient;
-use frostproof_store::{BackupFile, BackupSegments, BackupSummary, SegmentRecord};
+use frostproof_store::{BackupFile, BackupSegments, BackupSummary, SegmentName, SegmentRecord};
 use futures::{StreamExt, TryStreamExt, stream};
 use tempfile::NamedTempFile;
-use tokio::task::spawn_blocking;
+use tokio::{task::spawn_blocking, time::sleep};
 
-use super::{operator::connect_to_gateway, staging::StagingDirectory};
+use super::{
+    backup_directory::{EXTENSION, lock_directory, maintain_directory},
+    operator::connect_to_gateway,
+    staging::StagingDirectory,
+};
 use crate::Config;
 
-/// Of the backups in a directory.
-const EXTENSION: &str = "backup";
-const LOCK_FILE_NAME: &str = "lock";
 const SEGMENTS_IN_FLIGHT: usize = 4;
-/// A run reads about this many of the directory's earlier segments, chosen at random, since all of its
-/// backups depend on them.
+/// For [`BackupOptions::verifies_sample`].
 const SAMPLED_SEGMENT_COUNT: usize = 128;
+const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Default)]
 pub struct BackupOptions {
-    /// Reads all segments that the directory already has, and not a sample. Either replaces the damaged ones.
-    pub verifies_all_segments: bool,
+    /// Of the segments that the directory already has, reads only a random sample. The time of a run then
+    /// does not grow with the history, but the backup may depend on a damaged one. So it is off by
+    /// default, and is for frequent runs between others (journal/decisions/backup-verification.md).
+    pub verifies_sample: bool,
     /// Of a segment whose data the gateway cannot supply, stores only the index file.
     pub skips_lost_segments: bool,
 }
@@ -42,6 +48,8 @@ pub struct BackupReport {
     pub segment_count: usize,
     pub copied_count: usize,
     pub lost_count: usize,
+    /// Describes each earlier backup of the directory that a restore would refuse.
+    pub damaged_backups: Vec<String>,
 }
 
 #[derive(Default)]
@@ -56,6 +64,18 @@ pub struct RepairReport {
 struct Target {
     segments: BackupSegments,
     staging: StagingDirectory,
+    /// Of the backup's file.
+    directory: PathBuf,
+    options: BackupOptions,
+    /// Dropped when the backup is cancelled.
+    caller: Weak<()>,
+    _lock: Option<File>,
+}
+
+struct SegmentCopy {
+    state: State,
+    copied_count: usize,
+    lost_names: HashSet<SegmentName>,
 }
 
 /// A snapshot stream in a temporary file.
@@ -63,6 +83,28 @@ struct State {
     file: NamedTempFile,
     log_index: u64,
     records: Vec<SegmentRecord>,
+}
+
+impl BackupOptions {
+    /// Returns whether to read one of `segment_count` segments that the directory has.
+    fn selects_segment(self, segment_count: usize) -> bool {
+        !self.verifies_sample || rand::random_range(0..segment_count) < SAMPLED_SEGMENT_COUNT
+    }
+}
+
+impl Target {
+    /// Blocks. The segments with `suspect_names` are read even if the others are sampled.
+    fn list_missing(
+        &self,
+        records: &[SegmentRecord],
+        suspect_names: &HashSet<SegmentName>,
+    ) -> io::Result<Vec<SegmentRecord>> {
+        self.segments.list_missing(records, |record| {
+            check_caller(&self.caller)?;
+            Ok(self.options.selects_segment(records.len())
+                || suspect_names.contains(&record.get_name()))
+        })
+    }
 }
 
 /// Like [`write_backup_with`], with the default options.
@@ -84,7 +126,7 @@ pub async fn write_backup_with(
     options: BackupOptions,
 ) -> anyhow::Result<BackupReport> {
     let is_incremental = output_path.is_dir();
-    let (directory, _lock) = match is_incremental {
+    let (directory, lock) = match is_incremental {
         true => (output_path.to_owned(), Some(lock_directory(output_path)?)),
         false => {
             ensure!(
@@ -101,51 +143,120 @@ pub async fn write_backup_with(
     } else {
         staging.get_path()
     })?;
-    let target = Arc::new(Target { segments, staging });
-    let client = connect_to_gateway(config).await?;
-    let (state, copied_count, lost_count) =
-        copy_state_and_segments(&client, &target, options).await?;
-    let path = match is_incremental {
-        true => directory.join(format!("{}.{EXTENSION}", format_time(get_unix_ms())?)),
-        false => output_path.to_owned(),
-    };
-
     let caller = Arc::new(());
+    let target = Arc::new(Target {
+        segments,
+        staging,
+        directory,
+        options,
+        caller: Arc::downgrade(&caller),
+        _lock: lock,
+    });
+    let write_backup = async {
+        let client = connect_to_gateway(config).await?;
+        let copy = copy_state_and_segments(&client, &target).await?;
+        let path = match is_incremental {
+            true => output_path.join(format!("{}.{EXTENSION}", format_time(get_unix_ms())?)),
+            false => output_path.to_owned(),
+        };
+        let target = target.clone();
+        spawn_blocking(move || finish_backup(&target, copy, path, is_incremental)).await?
+    };
+    tokio::select! {
+        biased;
+        result = keep_gateway_space(config, &target.directory) => result.map(|never| match never {}),
+        result = write_backup => result,
+    }
+}
+
+/// Fails once a backup on the gateway's own file system is about to make it reject requests. The margin
+/// is for the segments that an interrupted backup leaves in its directory.
+async fn keep_gateway_space(config: &Config, directory: &Path) -> anyhow::Result<Infallible> {
+    let device = fs::metadata(directory)?.dev();
+    if !fs::metadata(&config.data_dir).is_ok_and(|metadata| metadata.dev() == device) {
+        return std::future::pending().await;
+    }
+    let min_free_bytes = config.http.admission.min_free_disk_bytes;
+    loop {
+        let free_bytes = get_free_disk_bytes(directory)?;
+        ensure!(
+            free_bytes >= min_free_bytes.saturating_add(min_free_bytes / 4),
+            "{} shares a file system with data_dir, and its {free_bytes} free bytes are too close to \
+             http.admission.min_free_disk_bytes ({min_free_bytes}): write the backup to another one",
+            directory.display()
+        );
+        sleep(DISK_CHECK_INTERVAL).await;
+    }
+}
+
+/// Verifies and completes the file, gives it the name `path`, and then maintains the earlier backups.
+fn finish_backup(
+    target: &Target,
+    copy: SegmentCopy,
+    path: PathBuf,
+    is_incremental: bool,
+) -> anyhow::Result<BackupReport> {
+    let (state, lost_names) = (copy.state, copy.lost_names);
     let mut file = CancellableFile {
         file: state.file.reopen()?,
-        caller: Arc::downgrade(&caller),
+        caller: target.caller.clone(),
     };
-    let finish_backup = move || {
-        let Target { segments, staging } = &*target;
-        let (index, summary) =
-            BackupFile::restore_state(&mut file, &staging.get_path().join("trial"))
-                .context("the trial restore failed")?;
-        ensure!(
-            index == Some(state.log_index),
-            "the trial restore ends at log index {index:?}, expected {}",
-            state.log_index
-        );
-        if !is_incremental {
-            file.file.seek(SeekFrom::End(0))?;
-            let mut writer = BufWriter::new(file);
-            segments.move_files_to(&state.records, &mut writer)?;
-            writer.flush()?;
+    let trial_directory = target.staging.get_path().join("trial");
+    let (index, summary) = BackupFile::restore_state(&mut file, &trial_directory)
+        .context("the trial restore failed")?;
+    ensure!(
+        index == Some(state.log_index),
+        "the trial restore ends at log index {index:?}, expected {}",
+        state.log_index
+    );
+    fs::remove_dir_all(trial_directory)?;
+    file.file.seek(SeekFrom::End(0))?;
+    let (stream, writer) = (state.file.as_file(), BufWriter::new(file));
+    match is_incremental {
+        true => BackupFile::append_state_copy(stream, writer)?,
+        false => (target.segments).move_files_to(&state.records, stream, writer)?,
+    }
+    stream.sync_all()?;
+    if !is_incremental {
+        let backup = BackupFile::open(state.file.path())?;
+        for record in &state.records {
+            check_caller(&target.caller)?;
+            (backup.read_index_file(record))
+                .and_then(|file| match lost_names.contains(&record.get_name()) {
+                    true => Ok(file),
+                    false => backup.read_data_file(record),
+                })
+                .with_context(|| format!("cannot read segment {} back", record.get_name()))?;
         }
-        state.file.as_file().sync_all()?;
-        state.file.persist_noclobber(&path)?;
-        File::open(&directory)?.sync_all()?;
-        if is_incremental && let Err(error) = remove_unused_segments(&directory, segments) {
-            frostproof_node::eprintln!("Removed no segments that earlier backups used: {error:#}");
-        }
-        Ok(BackupReport {
-            path,
-            summary,
-            segment_count: state.records.len(),
-            copied_count,
-            lost_count,
-        })
-    };
-    spawn_blocking(finish_backup).await?
+    }
+    check_caller(&target.caller)?;
+    state.file.persist_noclobber(&path)?;
+    File::open(&target.directory)?.sync_all()?;
+
+    let mut damaged_backups = Vec::new();
+    if is_incremental {
+        let names = state.records.iter().map(SegmentRecord::get_name);
+        let is_intact = names
+            .map(|name| (name, !lost_names.contains(&name)))
+            .collect();
+        let list_missing = |records: &[_]| target.list_missing(records, &HashSet::new());
+        damaged_backups = maintain_directory(
+            &target.directory,
+            &path,
+            &target.segments,
+            is_intact,
+            list_missing,
+        )
+        .unwrap_or_else(|error| vec![format!("they cannot be verified: {error}")]);
+    }
+    Ok(BackupReport {
+        path,
+        summary,
+        segment_count: state.records.len(),
+        copied_count: copy.copied_count,
+        lost_count: lost_names.len(),
+        damaged_backups,
+    })
 }
 
 /// Reads the segments with `numbers`, or all, through the running gateway, and gives it the backup's
@@ -188,22 +299,23 @@ pub async fn repair_segments(
     Ok(report)
 }
 
-/// Returns the numbers of copied and of lost segments too. Retention may delete a segment before it is
-/// copied, so one counts as lost only if a later state still has it.
+/// Retention may delete a segment before it is copied, so one counts as lost only if a later state
+/// still has it.
 async fn copy_state_and_segments(
     client: &OperatorClient,
     target: &Arc<Target>,
-    options: BackupOptions,
-) -> anyhow::Result<(State, usize, usize)> {
+) -> anyhow::Result<SegmentCopy> {
     let (mut copied_count, mut failed_names) = (0, HashSet::new());
+    let mut checked_names = HashSet::new();
     loop {
         let state = copy_state(client, &target.staging).await?;
-        let is_verified = |record: &SegmentRecord| {
-            options.verifies_all_segments
-                || failed_names.contains(&record.get_name())
-                || rand::random_range(0..state.records.len()) < SAMPLED_SEGMENT_COUNT
-        };
-        let missing = target.segments.list_missing(&state.records, is_verified);
+        let mut records = state.records.clone();
+        records.retain(|record| {
+            checked_names.insert(record.get_name()) || failed_names.contains(&record.get_name())
+        });
+        let (owned_target, suspect_names) = (target.clone(), failed_names.clone());
+        let missing =
+            spawn_blocking(move || owned_target.list_missing(&records, &suspect_names)).await??;
         copied_count += missing.len();
         let failed: Vec<_> = stream::iter(missing)
             .map(|record| async {
@@ -223,7 +335,7 @@ async fn copy_state_and_segments(
         for record in &lost {
             let key = record.build_index_key();
             ensure!(
-                options.skips_lost_segments
+                target.options.skips_lost_segments
                     && copy_file(client, target, record, key, BackupSegments::add_index_file)
                         .await?,
                 "the gateway cannot supply segment {}, and its log names the cause: check its object store, use another \
@@ -232,7 +344,11 @@ async fn copy_state_and_segments(
             );
         }
         if new.is_empty() {
-            return Ok((state, copied_count, lost.len()));
+            return Ok(SegmentCopy {
+                state,
+                copied_count,
+                lost_names: lost.iter().map(SegmentRecord::get_name).collect(),
+            });
         }
         failed_names.extend(new.iter().map(SegmentRecord::get_name));
     }
@@ -272,37 +388,18 @@ async fn copy_file(
     }
 }
 
-/// Removes nothing unless it can read each file that may be a backup, whatever its name.
-fn remove_unused_segments(directory: &Path, segments: &BackupSegments) -> anyhow::Result<()> {
-    let mut names = HashSet::new();
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
-        if path.is_file()
-            && (path
-                .extension()
-                .is_some_and(|extension| extension == EXTENSION)
-                || BackupFile::has_tag(&path)?)
-        {
-            let records = BackupFile::read_records(&mut File::open(&path)?)
-                .with_context(|| path.display().to_string())?;
-            names.extend(records.iter().map(SegmentRecord::get_name));
-        }
-    }
-    Ok(segments.remove_files_except(&names)?)
-}
-
-fn lock_directory(directory: &Path) -> anyhow::Result<File> {
-    let lock = File::create(directory.join(LOCK_FILE_NAME))?;
-    (lock.try_lock())
-        .with_context(|| format!("another backup is writing to {}", directory.display()))?;
-    Ok(lock)
-}
-
 /// The names sort by time.
 fn format_time(unix_ms: u64) -> anyhow::Result<String> {
     Ok(jiff::Timestamp::from_millisecond(unix_ms as i64)?
         .strftime("%Y%m%dT%H%M%S%.3fZ")
         .to_string())
+}
+
+fn check_caller(caller: &Weak<()>) -> io::Result<()> {
+    match caller.strong_count() {
+        0 => Err(io::Error::other("the backup was cancelled")),
+        _ => Ok(()),
+    }
 }
 
 /// Fails once `caller` is dropped.
@@ -313,10 +410,7 @@ struct CancellableFile {
 
 impl CancellableFile {
     fn get_file(&mut self) -> io::Result<&mut File> {
-        match self.caller.strong_count() {
-            0 => Err(io::Error::other("the backup was cancelled")),
-            _ => Ok(&mut self.file),
-        }
+        check_caller(&self.caller).map(|()| &mut self.file)
     }
 }
 
@@ -333,5 +427,25 @@ impl Write for CancellableFile {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_run_reads_each_segment_of_a_long_history() {
+        let count_selected = |options: BackupOptions| {
+            (0..10_000)
+                .filter(|_| options.selects_segment(10_000))
+                .count()
+        };
+        assert_eq!(count_selected(BackupOptions::default()), 10_000);
+        let options = BackupOptions {
+            verifies_sample: true,
+            ..BackupOptions::default()
+        };
+        assert!((1..1000).contains(&count_selected(options)));
     }
 }

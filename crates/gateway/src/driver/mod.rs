@@ -3,6 +3,7 @@
 mod announced_term;
 mod archive_stores;
 mod backup;
+mod backup_directory;
 mod clock_queries;
 mod documents;
 mod edition_files;
@@ -17,6 +18,7 @@ mod operator;
 mod peer_links;
 mod peers;
 mod restore;
+mod restore_edition;
 mod retention;
 mod scrub;
 mod segments;

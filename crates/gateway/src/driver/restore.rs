@@ -12,26 +12,23 @@ use anyhow::{Context, bail, ensure};
 use frostproof_api::{create_admin_token_command, generate_token};
 use frostproof_node::{get_unix_ms, lock_data_directory};
 use frostproof_protocol::{Manifest, SigningKey};
-use frostproof_provision::{ManifestUpdate, load_signing_key, read_loaded_serial};
+use frostproof_provision::{load_signing_key, read_loaded_serial};
 use frostproof_replication::{ReplicaConfig, SnapshotSource, StateMachine, Witnesses};
 use frostproof_store::{
-    BackupFile, BackupSummary, COMMAND_VERSION, Command, EditionCommands, SegmentMaintenance,
-    Store, StoreReader,
+    BackupFile, BackupSummary, COMMAND_VERSION, Command, EditionCommands, SegmentMaintenance, Store,
 };
 use tokio::sync::watch;
 
 use super::{
     archive_stores::ArchiveStores,
-    edition_files::EditionFiles,
+    backup_directory::report_damaged_state,
+    restore_edition::{create_edition_commands, read_file_manifest, select_edition},
     retention::RUNNING_TIME_FILE_NAME,
-    setup::{
-        LOG_DIRECTORY_NAME, STATE_DIRECTORY_NAME, build_replica_config, list_peers,
-        load_replica_config,
-    },
+    setup::{LOG_DIRECTORY_NAME, STATE_DIRECTORY_NAME, build_replica_config, list_peers},
     staging::{StagingDirectory, list_staging_directories},
     witness_links::WitnessLinks,
 };
-use crate::{Config, Edition};
+use crate::Config;
 
 /// The log's name in the staging directory, once the restore lacks only the renames into `data_dir`.
 const RESTORED_LOG_DIRECTORY_NAME: &str = "restored-log";
@@ -64,7 +61,13 @@ pub async fn restore_source(
         );
     }
     let node_key = load_signing_key(&config.key_file)?;
-    let (file_manifest, mut replica_config) = load_replica_config(config, &node_key)?;
+    let file_manifest = read_file_manifest(config, &node_key)?;
+    let mut replica_config = build_replica_config(
+        config,
+        &file_manifest,
+        list_peers(&file_manifest),
+        node_key.clone(),
+    )?;
     let staging = StagingDirectory::create_in(data_dir)?;
     let [caller_uid, owner_uid] =
         [staging.get_path(), data_dir].map(|path| path.metadata().map(|metadata| metadata.uid()));
@@ -110,6 +113,7 @@ pub async fn restore_source(
     } else {
         let mut store = Store::open_with_archive(&state_directory, archive)?;
         let lost_count = (BackupFile::open(source)
+            .inspect(|backup| report_damaged_state(source, backup))
             .and_then(|backup| backup.restore_into(&mut store, accepts_data_loss)))
         .context("cannot read it as a complete backup")?;
         if lost_count > 0 {
@@ -121,7 +125,7 @@ pub async fn restore_source(
     };
 
     let (reader, admin_token) = (store.get_reader(), generate_token());
-    let manifest = select_edition(config, &reader, file_manifest)?;
+    let manifest = select_edition(config, &node_key, &reader, file_manifest)?;
     let replica_config = ReplicaConfig {
         data_dir: replica_config.data_dir,
         ..build_replica_config(config, &manifest, list_peers(&manifest), node_key.clone())?
@@ -185,50 +189,6 @@ pub async fn restore_source(
     }
     install_restored_directories(staging, data_dir)?;
     Ok((admin_token, summary))
-}
-
-/// Returns the edition in `reader` if it is later than `file_manifest`, and records it in `data_dir`.
-fn select_edition(
-    config: &Config,
-    reader: &StoreReader,
-    file_manifest: Arc<Manifest>,
-) -> anyhow::Result<Arc<Manifest>> {
-    let serial = file_manifest.get_document().serial;
-    let Some(head) = reader
-        .get_edition_head()
-        .filter(|head| head.serial > serial)
-    else {
-        return Ok(file_manifest);
-    };
-    let files = EditionFiles::new(config);
-    let edition = Edition::from_committed(reader, &[&file_manifest], files.load_registry_keys())
-        .with_context(|| describe_earlier_manifest(serial, head.serial))?;
-    files.record_edition(&ManifestUpdate {
-        current: file_manifest,
-        delivered: Some(edition.manifest),
-        is_incremental: edition.signatures.records.is_some(),
-    })
-}
-
-/// Returns the commands that commit `manifest`, unless the source has. Its log may end with a later edition.
-fn create_edition_commands(
-    reader: &StoreReader,
-    manifest: &Arc<Manifest>,
-) -> anyhow::Result<Option<EditionCommands>> {
-    let serial = manifest.get_document().serial;
-    if let Some(head) = reader
-        .get_edition_head()
-        .filter(|head| head.serial > serial)
-    {
-        bail!(describe_earlier_manifest(serial, head.serial));
-    }
-    Ok(Edition::from(manifest.clone()).create_commands(reader, Some(manifest))?)
-}
-
-fn describe_earlier_manifest(serial: u64, committed_serial: u64) -> String {
-    format!(
-        "the manifest has serial {serial}, but the cluster had reached serial {committed_serial}: install the latest manifest on every gateway"
-    )
 }
 
 fn install_restored_directories(staging: StagingDirectory, data_dir: &Path) -> anyhow::Result<()> {

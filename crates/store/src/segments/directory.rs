@@ -13,7 +13,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use tempfile::NamedTempFile;
 
-use super::SegmentName;
+use super::{SegmentName, SegmentRecord};
 use crate::{
     backend::list_directory,
     disk_reserve::{DiskReserve, WriteClass},
@@ -59,6 +59,17 @@ impl SegmentDirectory {
 
     pub(crate) fn has_file(&self, name: SegmentName, kind: FileKind) -> io::Result<bool> {
         fs::exists(self.get_path(name, kind))
+    }
+
+    /// Fails for a file that is too large for `record`, before it allocates.
+    pub(crate) fn read_whole_file(
+        &self,
+        record: &SegmentRecord,
+        kind: FileKind,
+    ) -> io::Result<Bytes> {
+        let size_bytes = fs::metadata(self.get_path(record.get_name(), kind))?.len();
+        record.get_summary(kind).check_file_size(size_bytes)?;
+        self.read_file(record.get_name(), kind, None)
     }
 
     /// Reads the whole file if `range` is `None`.

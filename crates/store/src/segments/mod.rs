@@ -280,9 +280,7 @@ impl SegmentStore {
     ) -> io::Result<Bytes> {
         match (source, &self.archive) {
             (Source::Local(kind), _) if range.is_none() => {
-                let path = self.directory.get_path(record.get_name(), kind);
-                (record.get_summary(kind)).check_file_size(std::fs::metadata(path)?.len())?;
-                self.directory.read_file(record.get_name(), kind, None)
+                self.directory.read_whole_file(record, kind)
             }
             (Source::Local(kind), _) => self.directory.read_file(record.get_name(), kind, range),
             (Source::Archive, Some(archive)) => require_object(archive.read_object(record, range)?),

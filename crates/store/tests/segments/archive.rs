@@ -31,7 +31,7 @@ pub(super) fn write_backup(store: &mut Store, path: &Path, is_incremental: bool)
         list_records(store),
         BackupSegments::open(path.parent().unwrap()).unwrap(),
     );
-    let missing = segments.list_missing(&records, |_| true);
+    let missing = segments.list_missing(&records, |_| Ok(true)).unwrap();
     for record in &missing {
         let file = Scrubber::new(store)
             .read_value(&record.build_data_key())
@@ -41,8 +41,10 @@ pub(super) fn write_backup(store: &mut Store, path: &Path, is_incremental: bool)
     }
     let mut file = fs::File::create(path).unwrap();
     file.write_all(&export_state(store).unwrap()).unwrap();
-    if !is_incremental {
-        segments.move_files_to(&records, &mut file).unwrap();
+    let stream = fs::File::open(path).unwrap();
+    match is_incremental {
+        true => BackupFile::append_state_copy(&stream, file).unwrap(),
+        false => segments.move_files_to(&records, &stream, file).unwrap(),
     }
     missing.len()
 }
@@ -211,7 +213,15 @@ fn damaged_backup_is_refused() {
         fs::read(&whole).unwrap(),
         export_state(&mut store).unwrap().len(),
     );
-    for length in [state_length, state_length + 3, content.len() - 1] {
+    // The only segment's data file comes first, after its kind and length.
+    let data_length: u32 = borsh::from_slice(&content[state_length + 1..][..4]).unwrap();
+    let data_end = state_length + 5 + data_length as usize;
+    for length in [
+        state_length - 1,
+        state_length,
+        state_length + 3,
+        data_end - 1,
+    ] {
         fs::write(&whole, &content[..length]).unwrap();
         assert!(restore_backup(&whole, None).is_err(), "{length}");
     }

@@ -1,6 +1,7 @@
 //! A store with segments answers like one that keeps every request in the indexed tables.
 
 mod archive;
+mod backup_files;
 mod damage;
 mod disk_reserve;
 mod faulty_store;

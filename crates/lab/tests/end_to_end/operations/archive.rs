@@ -236,7 +236,7 @@ async fn run_archive_procedures(
         });
     fs::write(shared_path.unwrap(), "damaged")?;
     let third = write_backup_with(&config, &backups, BackupOptions::default()).await?;
-    assert_eq!(third.copied_count, 1, "the sample holds the damaged file");
+    assert_eq!(third.copied_count, 1, "the damaged file is replaced");
     let mut paths: Vec<_> = objects
         .list(None)
         .map_ok(|object| object.location)

@@ -4,13 +4,18 @@ use std::{fs, time::Duration};
 
 use frostproof::cluster::NodeRole;
 use frostproof_client::{Client, ClientOptions, Error, TokenScope};
-use frostproof_gateway::{declare_lost, recover_admin_token, restore_backup, write_backup};
+use frostproof_gateway::{
+    BackupOptions, declare_lost, recover_admin_token, restore_backup, write_backup,
+    write_backup_with,
+};
 use frostproof_lab::harness::{WAIT_TIMEOUT, wait_until};
+use frostproof_provision::{read_manifest, save_manifest};
 use serde_json::json;
 
 use super::{
     dead_gateway::{load_config, wait_for_log_line},
     procedures::is_request_stored,
+    registry::{publish_edition, sign_edition, wait_for_serial},
     rollbacks::wait_for_checkpoints,
 };
 use crate::support::{TestCluster, accept_rollback, create_request};
@@ -81,9 +86,11 @@ async fn restore_revokes_all_tokens_and_refuses_a_surviving_disk() {
         .iter()
         .for_each(|name| cluster.wipe_node(name).unwrap());
     let mut bytes = fs::read(&path).unwrap();
-    let truncated = bytes[..bytes.len() - 1].to_vec();
-    let middle = bytes.len() / 2;
-    bytes[middle] ^= 1;
+    // The state is followed by a compressed copy and a short table.
+    let (first_offset, second_offset) = (200, bytes.len() - 100);
+    let truncated = bytes[..first_offset].to_vec();
+    bytes[first_offset] ^= 1;
+    bytes[second_offset] ^= 1;
     for damaged in [truncated, bytes] {
         fs::write(path.with_extension("damaged"), damaged).unwrap();
         assert!(
@@ -122,6 +129,118 @@ async fn restore_revokes_all_tokens_and_refuses_a_surviving_disk() {
         .sign(&create_request("group-0", "new"), WAIT_TIMEOUT)
         .await
         .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_names_each_earlier_one_that_a_restore_would_refuse() -> anyhow::Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let (client, config) = (&cluster.client, load_config(&cluster, GATEWAYS[0]));
+    let directory = cluster.cluster.directory.join("backups");
+    fs::create_dir(&directory)?;
+    let add_backup =
+        async || write_backup_with(&config, &directory, BackupOptions::default()).await;
+    // Seven fill a segment, which is recorded when the third one after it opens.
+    let mut ids = Vec::new();
+    for index in 0..22 {
+        let request = create_request("group-1", &format!("{index:16}").repeat(1 << 16));
+        ids.push(client.sign(&request, WAIT_TIMEOUT).await?.id);
+    }
+    let first = add_backup().await?;
+    assert_eq!(first.segment_count, 1);
+    client.set_retention(Some(1)).await?;
+    let is_deleted = async || Ok((!is_request_stored(client, &ids[21]).await).then_some(()));
+    wait_until("retention deletes the requests", is_deleted).await?;
+    let second = add_backup().await?;
+    assert_eq!((second.segment_count, second.damaged_backups.len()), (0, 0));
+
+    let paths = (fs::read_dir(directory.join("segments"))?.flatten()).map(|entry| entry.path());
+    let data_path = (paths.into_iter())
+        .find(|path| {
+            path.extension()
+                .is_some_and(|extension| extension == "data")
+        })
+        .unwrap();
+    let mut content = fs::read(&data_path)?;
+    content[40] ^= 1;
+    fs::write(&data_path, content)?;
+    fs::write(&second.path, "damaged")?;
+    let descriptions = add_backup().await?.damaged_backups;
+    assert_eq!(descriptions.len(), 2, "{descriptions:?}");
+    for (description, backup) in descriptions.iter().zip([&first, &second]) {
+        assert!(
+            description.starts_with(backup.path.to_str().unwrap()),
+            "{description}"
+        );
+        fs::remove_file(&backup.path)?;
+    }
+    assert!(add_backup().await?.damaged_backups.is_empty() && !data_path.exists());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backup_does_not_take_the_free_space_of_its_gateway() {
+    let cluster = TestCluster::start(json!([])).await;
+    let mut config = load_config(&cluster, GATEWAYS[0]);
+    config.http.admission.min_free_disk_bytes = u64::MAX;
+    let path = cluster.cluster.directory.join("backup");
+    let error = write_backup(&config, &path).await.err().unwrap();
+    assert!(
+        error.to_string().contains("shares a file system"),
+        "{error}"
+    );
+    assert!(!path.exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_keeps_the_committed_edition_against_a_build_that_was_never_published()
+-> anyhow::Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let config = load_config(&cluster, GATEWAYS[0]);
+    let draft = sign_edition(&cluster, |_| ())?.manifest;
+    publish_edition(&cluster, |document| document.groups[1].retired = true).await?;
+    wait_for_serial(&cluster, draft.serial).await?;
+    let published = read_manifest(&cluster.cluster.manifest)?;
+    let path = cluster.cluster.directory.join("backup");
+    write_backup(&config, &path).await?;
+    for name in GATEWAYS {
+        cluster.kill_node(name)?;
+        cluster.wipe_node(name)?;
+    }
+
+    let (mut other_gateways, mut non_successor) = (draft.clone(), draft.clone());
+    other_gateways.gateways.reverse();
+    non_successor.serial += 1;
+    non_successor.groups.pop();
+    for (document, expected) in [
+        (other_gateways, "another content"),
+        (non_successor, "cannot follow"),
+    ] {
+        save_manifest(&config.manifest, &document)?;
+        let error = restore_backup(&config, &path).await.err().unwrap();
+        assert!(error.to_string().contains(expected), "{error:#}");
+    }
+
+    save_manifest(&config.manifest, &draft)?;
+    let (admin_token, _) = restore_backup(&config, &path).await?;
+    for name in GATEWAYS {
+        cluster.restart_node(name)?;
+    }
+    cluster.wait_until_ready().await?;
+    let retired_id = published.get_document().groups[1].id.to_string();
+    for urls in cluster.cluster.gateway_urls.chunks(1) {
+        let client = Client::new(ClientOptions::new(urls, Some(&admin_token)))?;
+        let result = client
+            .submit(&create_request(&retired_id, "retired"), WAIT_TIMEOUT)
+            .await;
+        assert!(
+            matches!(&result, Err(Error::Rejected(problem)) if problem.status == 403),
+            "{result:?}"
+        );
+        client
+            .sign(&create_request("group-0", "new"), WAIT_TIMEOUT)
+            .await?;
+    }
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
