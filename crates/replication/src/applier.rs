@@ -2,8 +2,8 @@
 
 use std::any::Any;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -16,8 +16,10 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::blocking::run_blocking;
+use crate::gate_record::GateRecord;
 use crate::history::History;
 use crate::membership::Membership;
+use crate::membership_history::MembershipSpan;
 use crate::stall_timer::StallTimer;
 use crate::state_machine::{
     AppliedPosition, SnapshotSink, SnapshotSource, StateMachine, ValueStore,
@@ -193,6 +195,8 @@ struct SharedApplier {
     persisted: Mutex<Option<AppliedState>>,
     values: Option<Arc<dyn ValueStore>>,
     apply_timer: StallTimer,
+    /// Stores the membership history. A restore records none.
+    gate: OnceLock<Arc<GateRecord>>,
 }
 
 #[derive(Clone)]
@@ -210,7 +214,13 @@ impl Applier {
             machine: Mutex::new(Box::new(machine)),
             persisted: Mutex::default(),
             apply_timer: StallTimer::default(),
+            gate: OnceLock::new(),
         })))
+    }
+
+    /// Call it once, before a running replica applies an entry.
+    pub fn set_gate_record(&self, gate: Arc<GateRecord>) {
+        assert!(self.0.gate.set(gate).is_ok());
     }
 
     pub fn get_applied_state(&self) -> Option<AppliedState> {
@@ -373,6 +383,7 @@ impl Applier {
         let mut command_counts = Vec::with_capacity(entries.len());
         let mut history = self.0.history.lock();
         let mut is_history_changed = false;
+        let mut ended_spans = Vec::new();
         for entry in entries {
             let start = commands.len();
             is_history_changed |=
@@ -385,6 +396,12 @@ impl Applier {
             };
             if needs_witness {
                 (self.0.last_change_index).store(entry.log_id.index, Ordering::Relaxed);
+            }
+            if matches!(entry.payload, Payload::VoterIds(_) | Payload::Membership(_))
+                && let Some((log_id, previous)) = membership.get_entry()
+                && !history.has_term_id_before(log_id.index)
+            {
+                ended_spans.push(MembershipSpan::new(log_id, &previous, entry.log_id.index));
             }
             let starts_incarnation =
                 previous_log_id
@@ -412,6 +429,10 @@ impl Applier {
             machine.store_history(&history)?;
         }
         drop(history);
+        // Before the state, after which the entries may be purged.
+        if let Some(gate) = self.0.gate.get() {
+            gate.add_membership_spans(&ended_spans);
+        }
         let state = AppliedState {
             identity,
             log_id,

@@ -1,5 +1,6 @@
 //! What the boot gate keeps beside the log: the fences, whether the disk is known to lack data, the
-//! public key that owns the disk, and the proofs of stolen keys.
+//! public key that owns the disk, the proofs of stolen keys, the history of its memberships, and whether
+//! it holds a fork.
 //!
 //! Each file holds a version byte, one value, and their CRC-32.
 
@@ -17,12 +18,14 @@ use tokio::sync::SetOnce;
 
 use crate::log::LogIndex;
 use crate::membership::PublicKey;
+use crate::membership_history::{MembershipHistory, MembershipSpan};
 use crate::revoked_keys::TheftProof;
 
 pub(crate) const GATE_FILE_NAME: &str = "gate";
 pub(crate) const KEY_FILE_NAME: &str = "key";
 pub(crate) const STOLEN_KEYS_FILE_NAME: &str = "stolen-keys";
 const FORK_FILE_NAME: &str = "fork";
+const MEMBERSHIPS_FILE_NAME: &str = "memberships";
 /// Release 0.3.0 reads it before the log, and stops if it cannot decode it. No later release reads it.
 const RELEASE_0_3_FILE_NAME: &str = "removed-learners";
 const RELEASE_0_3_REFUSAL: &[u8] = b"The log has term ids, which release 0.3.0 cannot read.\n";
@@ -57,8 +60,8 @@ pub(crate) struct Record {
     pub is_incomplete: bool,
 }
 
-/// Release 0.3.0 wrote it when the replica had led alone beside its cluster. A restore ends that.
-#[derive(BorshDeserialize)]
+/// The replica has led beside its cluster. A restore ends that.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct ForkRecord {
     pub incarnation: u128,
     /// The peer that reported the cluster.
@@ -78,6 +81,7 @@ pub(crate) struct GateRecord {
     /// A restore keeps them.
     theft_proofs: Mutex<Vec<TheftProof>>,
     fork_record: Option<ForkRecord>,
+    membership_history: Mutex<MembershipHistory>,
     is_release_0_3_excluded: AtomicBool,
     /// The first error that stops the replica.
     failure: SetOnce<String>,
@@ -98,6 +102,15 @@ impl GateRecord {
                 read_value(&directory.join(STOLEN_KEYS_FILE_NAME))?.unwrap_or_default(),
             ),
             fork_record: read_value(&directory.join(FORK_FILE_NAME))?,
+            // A gap only costs a removed replica its data directory, so damage need not stop this one.
+            membership_history: Mutex::new(
+                read_value(&directory.join(MEMBERSHIPS_FILE_NAME))
+                    .inspect_err(
+                        |error| tracing::error!(%error, "ignoring the recorded memberships"),
+                    )
+                    .unwrap_or_default()
+                    .unwrap_or_default(),
+            ),
             is_release_0_3_excluded: AtomicBool::new(false),
             failure: SetOnce::new(),
         })
@@ -105,7 +118,12 @@ impl GateRecord {
 
     /// Deletes the records in `directory`, even damaged ones, and opens it.
     pub fn reset(directory: &Path) -> io::Result<Self> {
-        for name in [GATE_FILE_NAME, KEY_FILE_NAME, FORK_FILE_NAME] {
+        for name in [
+            GATE_FILE_NAME,
+            KEY_FILE_NAME,
+            FORK_FILE_NAME,
+            MEMBERSHIPS_FILE_NAME,
+        ] {
             match fs::remove_file(directory.join(name)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
                 result => result?,
@@ -172,6 +190,30 @@ impl GateRecord {
     /// Returns the record that was found at the start.
     pub fn get_fork_record(&self) -> Option<&ForkRecord> {
         self.fork_record.as_ref()
+    }
+
+    /// Blocks until `record` is durable.
+    pub fn write_fork_record(&self, record: &ForkRecord) -> io::Result<()> {
+        self.write_value(FORK_FILE_NAME, record)
+    }
+
+    /// It may be ahead of the applied state, or lack its membership.
+    pub fn get_membership_history(&self) -> MembershipHistory {
+        self.membership_history.lock().clone()
+    }
+
+    /// Blocks. A write that fails before its rename leaves at most a gap, and the next one fills that.
+    pub fn add_membership_spans(&self, spans: &[MembershipSpan]) {
+        if spans.is_empty() {
+            return;
+        }
+        let _writer = self.writer.lock();
+        let mut history = self.get_membership_history();
+        spans.iter().for_each(|span| history.push_span(*span));
+        if let Err(error) = self.write_value(MEMBERSHIPS_FILE_NAME, &history) {
+            tracing::error!(%error, "cannot record the memberships in the data directory");
+        }
+        *self.membership_history.lock() = history;
     }
 
     /// Blocks until release 0.3.0 refuses this directory, even after a power loss.

@@ -131,6 +131,10 @@ impl History {
         !self.spans.is_empty()
     }
 
+    pub(crate) fn has_term_id_before(&self, index: u64) -> bool {
+        self.first_index > 0 || (self.spans.first()).is_some_and(|span| span.first_index < index)
+    }
+
     pub fn get_end_index(&self) -> u64 {
         self.end_index
     }
@@ -175,6 +179,10 @@ impl History {
     pub(crate) fn shares_reused_ballot(&self, other: &Self) -> bool {
         (other.spans.iter())
             .any(|span| (self.find_term_id(span.ballot)).is_some_and(|id| id != span.term_id))
+    }
+
+    pub(crate) fn shares_term_id(&self, other: &Self) -> bool {
+        (other.spans.iter()).any(|span| self.find_term_id(span.ballot) == Some(span.term_id))
     }
 
     fn find_span(&self, index: u64) -> Option<&TermSpan> {

@@ -8,6 +8,7 @@
 //! - `replica` is the public handle, and `state_machine` the interface that the store implements.
 //! - `proposals`, `commit` and `read_barrier` serve writes and reads, and `log` is the log on disk.
 //! - `gate` is the boot gate. `catch_up` and `snapshot_transfer` copy what a replica lacks.
+//! - `fork` keeps replicas that went back to before their cluster grew apart from that cluster.
 //! - `failover` decides who leads, and `membership_change` adds and removes replicas.
 //! - `rpc` sends requests to peers, and `server` answers theirs.
 //!
@@ -24,6 +25,7 @@ mod compaction;
 mod config;
 mod error;
 mod failover;
+mod fork;
 mod gate;
 mod gate_record;
 mod headers;
@@ -37,6 +39,7 @@ mod log;
 mod log_pins;
 mod membership;
 mod membership_change;
+mod membership_history;
 mod node;
 mod open_snapshots;
 mod operator;

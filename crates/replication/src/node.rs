@@ -10,6 +10,7 @@ use crate::byte_window::ByteWindow;
 use crate::commit::Committer;
 use crate::config::ReplicaConfig;
 use crate::failover::FailoverHandle;
+use crate::fork::PeerVerdicts;
 use crate::gate::{BootGate, ColdStart, Declarations};
 use crate::headers::{HeaderExchange, HeaderTable};
 use crate::leader_report::LeaderReports;
@@ -40,6 +41,7 @@ pub(crate) struct Node {
     pub barriers: Arc<ReadBarriers>,
     pub headers: Arc<HeaderExchange>,
     pub preparations: Arc<Preparations>,
+    pub verdicts: Arc<PeerVerdicts>,
     pub gate: BootGate,
     pub server: RequestServer,
 }
@@ -113,12 +115,14 @@ impl Node {
             declarations: declarations.clone(),
             cold_start: cold_start.clone(),
         };
+        let verdicts = Arc::<PeerVerdicts>::default();
         let raft_server = RaftServer {
             raft: raft.clone(),
             storage: storage.clone(),
             prober: prober.clone(),
             failover: failover.clone(),
             proposals: proposals.clone(),
+            verdicts: verdicts.clone(),
             snapshot_installer: SnapshotInstaller::new(storage.clone(), peers.clone()),
             staged_batches: IncomingBatches::default(),
             max_log_bytes: settings.max_log_bytes,
@@ -150,6 +154,7 @@ impl Node {
             barriers,
             headers,
             preparations,
+            verdicts,
             gate,
             server,
         }

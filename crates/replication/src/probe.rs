@@ -14,10 +14,12 @@ use crate::gate_record::Fences;
 use crate::headers::HeaderExchange;
 use crate::history::{HISTORY_VERSION, History};
 use crate::membership::PublicKey;
+use crate::membership_history::{MembershipHistory, read_membership_history};
 use crate::peer_table::{PeerTable, derive_header_key};
 use crate::rpc::messages::Histories;
 use crate::rpc::{DetailedProbe, LinkIdentity, PeerClient, ProbeResponse, Request, Response};
 use crate::storage::Storage;
+use crate::types::get_next_index;
 
 /// Covers a handshake, two round trips and an fsync.
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -69,7 +71,7 @@ impl Prober {
         let link_identity = identity.map(|identity| LinkIdentity {
             incarnation: identity.incarnation,
             own_fences,
-            membership_history: Vec::new(),
+            membership_history: MembershipHistory::default(),
             history: self.get_histories().committed,
         });
         self.peers.dialer.link_identity.send_replace(link_identity);
@@ -137,18 +139,17 @@ impl Prober {
     pub fn get_histories(&self) -> Histories {
         let mut committed = self.storage.applier.read_history(History::clone);
         let is_sole_voter = self.is_sole_voter();
+        let memberships = read_membership_history(&self.storage, is_sole_voter);
         let index = self.storage.log.lock_index();
-        if is_sole_voter {
-            index.extend_history(&mut committed, u64::MAX);
-        } else if let Some((log_id, _)) = index.iter_previous_memberships().next_back() {
-            index.extend_history(&mut committed, log_id.index + 1);
-        }
+        let end_index = get_next_index(index.find_committed_log_id(is_sole_voter));
+        index.extend_history(&mut committed, end_index);
         let mut logged = committed.clone();
         index.extend_history(&mut logged, u64::MAX);
         Histories {
             committed,
             logged,
             has_passed_gate: self.raft.get().is_some(),
+            memberships,
         }
     }
 

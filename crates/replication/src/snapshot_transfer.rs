@@ -16,6 +16,7 @@ use crate::applier::{AppliedState, Raft};
 use crate::blocking::run_blocking;
 use crate::catch_up::fetch_entries;
 use crate::error::{CallError, CopyError};
+use crate::membership_history::copy_membership_history;
 use crate::open_snapshots::announce_snapshot;
 use crate::peer_table::PeerTable;
 use crate::rpc::{Append, PeerClient, PeerConnection, PeerDialer, Request, Response};
@@ -116,6 +117,7 @@ pub(crate) async fn download_snapshot(
     storage.check_snapshot_space()?;
     let peer = &source.name;
     tracing::info!(peer, "downloading a snapshot");
+    copy_membership_history(storage, &source.data).await?;
     let space = DownloadSpace::new(storage);
     let result = download_state_and_parts(&space, dialer, source).await;
     if result.is_err() && space.is_exhausted() {

@@ -16,6 +16,7 @@ use crate::error::CallError;
 use crate::gate_record::{
     GATE_FILE_NAME, GateRecord, KEY_FILE_NAME, SPARE_FILE_NAME, STOLEN_KEYS_FILE_NAME,
 };
+use crate::history::History;
 use crate::log::{LogStore, Record};
 use crate::log_pins::LogPins;
 use crate::membership::{Membership, PublicKey};
@@ -196,6 +197,7 @@ impl Storage {
         log.retain_directory_lock(lock);
         log.set_gate_record(gate.clone());
         let applier = Applier::open(machine)?;
+        applier.set_gate_record(gate.clone());
         log.set_applied_state(applier.watch_applied_state());
         Ok(Self {
             log,
@@ -287,6 +289,17 @@ impl Storage {
     pub fn get_membership(&self) -> Option<Arc<Membership>> {
         let retained = self.log.lock_index().get_last_membership();
         retained.or_else(|| Some(self.applier.get_applied_state()?.get_membership()?.1))
+    }
+
+    /// Returns the last entry that is known to be committed. After a crash, it may not be applied yet.
+    pub fn find_committed_log_id(&self, is_sole_voter: bool) -> Option<LogId> {
+        let logged = self.log.lock_index().find_committed_log_id(is_sole_voter);
+        logged.max(self.applier.get_applied_log_id())
+    }
+
+    /// Returns whether the applied state or the log has a term id.
+    pub fn has_term_ids(&self) -> bool {
+        self.applier.read_history(History::has_term_ids) || self.log.lock_index().has_begin_term()
     }
 
     /// Fails while the disk has no room for further commands.

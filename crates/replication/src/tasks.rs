@@ -10,6 +10,7 @@ use crate::applier::{Raft, RaftApplier};
 use crate::begin_term::begin_terms;
 use crate::compaction::compact_log;
 use crate::failover::FailoverDriver;
+use crate::fork::ForkDetector;
 use crate::leader_router::LEADER_RETRY_DELAY;
 use crate::log_pins::renew_pins;
 use crate::membership_change::{MembershipDriver, PreparationCall};
@@ -156,6 +157,7 @@ async fn run_raft(node: &Node) -> Result<(), Error> {
             &node.failover,
             &node.status,
             &node.preparations,
+            &node.verdicts,
             raft,
             node.config.witnesses.as_deref(),
         )
@@ -169,8 +171,15 @@ async fn run_raft(node: &Node) -> Result<(), Error> {
         storage: &node.storage,
         status: &node.status,
     };
+    let fork_detector = ForkDetector {
+        prober: &node.prober,
+        barriers: &node.barriers,
+        status: &node.status,
+        verdicts: &node.verdicts,
+    };
     tokio::select! {
         error = failover.run() => Err(error),
+        error = fork_detector.run() => Err(error),
         never = begin_terms(raft, &node.storage.applier, node.status.subscribe(), node.config.witnesses.as_deref()) => match never {},
         error = open_gate => Err(error.into()),
     }

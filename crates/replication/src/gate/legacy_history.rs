@@ -1,4 +1,4 @@
-//! Compares two logs by their payloads, since release 0.3.0 has written no term ids.
+//! Compares two logs by their log ids and payloads, since release 0.3.0 has written no term ids.
 //!
 //! A fork has passed the gate without some of its cluster's members, so it has another membership.
 
@@ -16,28 +16,79 @@ use crate::rpc::messages::EntryHash;
 use crate::rpc::{FetchResponse, PeerClient, Request, Response};
 use crate::types::{LogId, get_next_index};
 
-/// Returns false if the log of `peer` cannot be of this replica's history.
-pub(super) async fn has_same_payloads(
+/// How the log of a peer relates to this replica's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Comparison {
+    Consistent,
+    /// It lacks a committed entry, so it lags or is of another history.
+    CommittedEntryMissing,
+    /// It cannot be of this replica's history.
+    Different,
+}
+
+/// The payloads below `hashed_end_index` are known to be equal, and it advances.
+pub(super) async fn compare_logs(
     prober: &Prober,
     peer: &PeerClient,
     peer_membership: &Membership,
-) -> Result<bool, CallError> {
+    hashed_end_index: &mut u64,
+) -> Result<Comparison, CallError> {
     let (log, membership) = (&prober.storage.log, prober.storage.get_membership());
     let Some(membership) = membership.filter(|membership| **membership != *peer_membership) else {
-        return Ok(true);
+        return Ok(Comparison::Consistent);
     };
-    let target = match find_last_common_entry(log, peer).await? {
-        None => return Ok(true),
+    let committed_end_index =
+        get_next_index(prober.storage.find_committed_log_id(prober.is_sole_voter()));
+    let (common, peer_committed_end_index) = match find_last_common_entry(log, peer).await? {
+        None => return Ok(Comparison::CommittedEntryMissing),
+        Some((
+            log_id,
+            FetchResponse::Entries {
+                committed_end_index,
+                ..
+            },
+        )) => (log_id, committed_end_index),
         // The peer is ahead, and its snapshot would replace this state unchecked. A fork has never
         // promoted this replica, and an empty disk costs a removed one nothing.
-        Some((_, FetchResponse::Purged)) => {
+        Some(_) => {
             let own_key = &prober.peers.own_key;
-            return Ok(peer_membership.has_voter(own_key) || !membership.has_voter(own_key));
+            return Ok(
+                match peer_membership.has_voter(own_key) || !membership.has_voter(own_key) {
+                    true => Comparison::Consistent,
+                    false => Comparison::Different,
+                },
+            );
         }
-        Some((log_id, _)) => log_id,
     };
+    if common.index >= *hashed_end_index
+        && !has_same_payloads(log, peer, *hashed_end_index, common).await?
+    {
+        return Ok(Comparison::Different);
+    }
+    let next_index = common.index + 1;
+    *hashed_end_index = next_index.min(committed_end_index);
+    if next_index >= committed_end_index {
+        return Ok(Comparison::Consistent);
+    }
+    // Asked again, since the peer may have copied and applied that entry during the search.
+    let next = log.lock_index().get_log_id(next_index);
+    if let Some(next) = next.filter(|_| next_index < peer_committed_end_index)
+        && let FetchResponse::TargetMissing = find_entry(peer, next).await?
+    {
+        return Ok(Comparison::Different);
+    }
+    Ok(Comparison::CommittedEntryMissing)
+}
+
+/// Compares the entries from `min_index` to `target` that both logs retain.
+async fn has_same_payloads(
+    log: &LogStore,
+    peer: &PeerClient,
+    min_index: u64,
+    target: LogId,
+) -> Result<bool, CallError> {
     let request = Request::HashEntries {
-        first_index: log.lock_index().get_first_index(),
+        first_index: log.lock_index().get_first_index().max(min_index),
         target,
     };
     // No response timeout: the duration grows with the size of the log.

@@ -35,7 +35,8 @@ use std::time::Duration;
 
 pub(crate) use self::cold_start::ColdStart;
 pub(crate) use self::declaration::Declarations;
-pub(crate) use self::legacy_history::hash_entries;
+pub(crate) use self::history::compare_with_peer;
+pub(crate) use self::legacy_history::{Comparison, hash_entries};
 pub(crate) use self::lineage::StartReport;
 pub(crate) use self::marker::{LogPosition, Marker};
 use self::new_entry::LeaderMismatch;
@@ -44,6 +45,7 @@ use self::plan::{RETRY_DELAY, RecoveryPlan};
 use self::sweep::{SweepError, sweep_twice};
 use crate::catch_up::copy_log;
 use crate::error::{CopyError, DIFFERENT_HISTORIES_CAUSE, Error};
+use crate::fork::find_recorded_fork;
 use crate::log::{LogStore, Record};
 use crate::peer_table::PeerTable;
 use crate::probe::Prober;
@@ -53,8 +55,6 @@ use crate::types::{Ballot, ClusterIdentity, Vote};
 
 /// Only an operator ends a mismatch or a full disk, and each attempt may add an entry to the leader's log.
 const BLOCKED_RETRY_DELAY: Duration = Duration::from_secs(1);
-
-const FORK_CAUSE: &str = "this replica has led beside its cluster since a rollback; move its data directory aside or, if no such cluster exists, restore from it";
 
 pub(crate) struct BootGate {
     pub prober: Arc<Prober>,
@@ -68,13 +68,8 @@ pub(crate) struct BootGate {
 impl BootGate {
     /// Returns the identity and this replica's node id, once it may take part in Raft.
     pub async fn pass_gate(&self) -> Result<(ClusterIdentity, usize), Error> {
-        if let Some(record) = self.storage.gate.get_fork_record()
-            && Some(record.incarnation) == self.peers.dialer.get_incarnation()
-        {
-            self.status.set_gate_state(GateState::PeerMismatch {
-                peer: record.peer_name.clone(),
-                cause: FORK_CAUSE.to_owned(),
-            });
+        if let Some(state) = find_recorded_fork(&self.prober) {
+            self.status.set_gate_state(state);
             return std::future::pending().await;
         }
         loop {
@@ -139,8 +134,7 @@ impl BootGate {
         }
         let last_log_id = log.lock_index().get_last_log_id();
         if let Some((target, source)) = &plan.target {
-            let Ok(is_same) = history::has_same_log_ids(&self.storage, source, *target).await
-            else {
+            let Ok(is_same) = history::has_same_log_ids(&self.prober, source, *target).await else {
                 return Ok(false);
             };
             if !is_same || (plan.is_target_new && last_log_id >= Some(*target)) {

@@ -6,11 +6,12 @@ use super::cold_start::ColdStart;
 use super::declaration::Declarations;
 use super::history::compare_histories;
 use super::plan::RecoveryPlan;
+use crate::error::DIFFERENT_HISTORIES_CAUSE;
 use crate::membership::{Membership, PublicKey};
 use crate::probe::Prober;
 use crate::revocation::fetch_report;
 use crate::rpc::{DetailedProbe, PeerClient};
-use crate::types::{Ballot, ClusterIdentity};
+use crate::types::{Ballot, ClusterIdentity, get_next_index};
 use crate::{Error, GateState};
 
 pub(super) struct Sweep {
@@ -154,15 +155,29 @@ impl Sweep {
     ) -> Result<(), GateState> {
         let mut highest = (self.own.summary.last_log_id, prober.get_histories().logged);
         let mut has_running_peer = false;
+        let mut committed_end_indexes = Vec::new();
         for (client, probe) in &self.peers {
             let histories = compare_histories(prober, client, probe).await?;
             // Such a peer has itself waited for the witnesses, or has followed one that has.
             has_running_peer |= histories.has_passed_gate;
+            // The peer may have committed more since its probe.
+            let end_index = get_next_index(probe.summary.last_log_id);
+            committed_end_indexes
+                .push((end_index.min(histories.get_committed_end_index()), client));
             if probe.summary.last_log_id >= highest.0 {
                 highest = (probe.summary.last_log_id, histories.logged);
             }
         }
-        let (_, mut history) = highest;
+        let (highest_log_id, mut history) = highest;
+        // A fork can have the highest log by its term, and yet end before its cluster's committed entries.
+        if let Some((_, client)) = (committed_end_indexes.iter())
+            .find(|(end_index, _)| *end_index > get_next_index(highest_log_id))
+        {
+            return Err(GateState::PeerMismatch {
+                peer: client.name.clone(),
+                cause: DIFFERENT_HISTORIES_CAUSE.to_owned(),
+            });
+        }
         ballot.inspect(|ballot| history.raise_incarnation(*ballot));
         let membership = self.find_membership();
         let serial = membership

@@ -16,6 +16,7 @@ use tokio::net::TcpSocket;
 use tokio::sync::{mpsc, watch};
 
 use crate::error::CallError;
+use crate::history::{BeginTerm, History};
 use crate::log::{LogStore, Record};
 use crate::membership::Membership;
 use crate::node::Node;
@@ -503,4 +504,38 @@ async fn follower_applies_a_backlog_whose_commit_arrives_with_further_entries() 
     tokio::time::timeout(Duration::from_secs(120), resend_entries)
         .await
         .unwrap();
+}
+
+/// Release 0.4.0 does that after a rollback to when it was the only replica.
+#[tokio::test]
+async fn member_that_has_term_ids_alone_cannot_append_without_a_comparison() {
+    for has_term_id in [false, true] {
+        let (_directory, config, _replica) = start_leaderless_replica(0).await;
+        let mut history = History::default();
+        history.push_entry(0, None);
+        history.push_entry(
+            1000,
+            has_term_id.then_some(BeginTerm {
+                term_id: 7,
+                has_member_witnesses: false,
+            }),
+        );
+        let dialer = PeerDialer::new(&build_key(1), &config.settings, Arc::new(TcpConnector));
+        dialer.link_identity.send_replace(Some(LinkIdentity {
+            incarnation: 1,
+            own_fences: Default::default(),
+            membership_history: Default::default(),
+            history,
+        }));
+        let addresses = watch::channel(vec![config.listen.to_string()]).1;
+        let connection = dialer.connect("0", config.peers[0].public_key, addresses);
+        connection.wait_for_link(Duration::from_secs(120)).await;
+        match append_commands(&connection, 1, 0, Vec::new()).await {
+            Ok(response) => assert!(!has_term_id && matches!(response, Response::Appended(_))),
+            Err(error) => assert!(
+                has_term_id && error.to_string().contains("committed entries"),
+                "{error}"
+            ),
+        }
+    }
 }

@@ -93,12 +93,23 @@ impl LogIndex {
         (self.memberships.last()).map(|(_, membership)| membership.clone())
     }
 
-    /// Returns the retained memberships but the last. Each is committed, since a leader has appended another.
-    pub fn iter_previous_memberships(
-        &self,
-    ) -> impl DoubleEndedIterator<Item = (LogId, Arc<Membership>)> {
-        (self.memberships.iter().rev().skip(1).rev())
+    /// Returns the retained memberships, by ascending index.
+    pub fn iter_memberships(&self) -> impl DoubleEndedIterator<Item = (LogId, Arc<Membership>)> {
+        (self.memberships.iter())
             .filter_map(|(index, membership)| Some((self.get_log_id(*index)?, membership.clone())))
+    }
+
+    /// Returns the last entry that this log alone proves to be committed. A sole voter commits each entry,
+    /// and a leader appends a membership only after the previous one is committed.
+    pub fn find_committed_log_id(&self, is_sole_voter: bool) -> Option<LogId> {
+        match is_sole_voter {
+            true => self.get_last_log_id(),
+            false => Some(self.iter_memberships().nth_back(1)?.0),
+        }
+    }
+
+    pub fn has_begin_term(&self) -> bool {
+        !self.begin_terms.is_empty()
     }
 
     /// Appends the entries between `history` and `end_index`, if this log continues it.

@@ -20,6 +20,7 @@ pub(crate) use self::preparation::{MAX_QUEUED_PREPARATIONS, PreparationCall, Pre
 use crate::applier::Raft;
 use crate::config::Peer;
 use crate::failover::{FailoverHandle, HandoverCause};
+use crate::fork::PeerVerdicts;
 use crate::history::History;
 use crate::membership::{Membership, PeerList, RaftMembership};
 use crate::probe::Prober;
@@ -40,6 +41,7 @@ pub(crate) struct MembershipDriver<'a> {
     failover: &'a FailoverHandle,
     status: &'a StatusPublisher,
     preparations: &'a Preparations,
+    verdicts: &'a PeerVerdicts,
     raft: &'a Raft,
     witnesses: Option<&'a dyn Witnesses>,
     /// Of the last checks, oldest first.
@@ -56,6 +58,7 @@ impl<'a> MembershipDriver<'a> {
         failover: &'a FailoverHandle,
         status: &'a StatusPublisher,
         preparations: &'a Preparations,
+        verdicts: &'a PeerVerdicts,
         raft: &'a Raft,
         witnesses: Option<&'a dyn Witnesses>,
     ) -> Self {
@@ -64,6 +67,7 @@ impl<'a> MembershipDriver<'a> {
             failover,
             status,
             preparations,
+            verdicts,
             raft,
             witnesses,
             committed_end_indexes: VecDeque::new(),
@@ -223,13 +227,7 @@ impl<'a> MembershipDriver<'a> {
             leader_id: metrics.id,
             committed,
             prepared,
-            addable_keys: (self.prober.peers.list_clients().iter())
-                .filter(|client| {
-                    client.data.is_connected()
-                        && membership.find_node_id(&client.public_key).is_none()
-                })
-                .map(|client| client.public_key)
-                .collect(),
+            addable_keys: self.verdicts.list_addable_keys(),
             answered_peers: (self.address_checks.iter())
                 .filter(|(_, connection)| connection.is_connected())
                 .map(|(peer, _)| peer.clone())

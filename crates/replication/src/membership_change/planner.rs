@@ -27,7 +27,7 @@ pub(super) struct Observation {
     pub committed: PeerList,
     /// A list that is about to be committed. Empty if there is none.
     pub prepared: Vec<Peer>,
-    /// The keys outside the membership that have answered.
+    /// The keys that have answered, and have committed nothing that the leader's history lacks.
     pub addable_keys: BTreeSet<PublicKey>,
     /// The entries of both lists that have answered at exactly their address. Only new ones are tried.
     pub answered_peers: Vec<Peer>,

@@ -14,6 +14,7 @@ use crate::gate_record::{Fences, Record};
 use crate::heartbeat::{Heartbeat, PlacementReport};
 use crate::history::History;
 use crate::membership::{Membership, PeerList};
+use crate::membership_history::MembershipHistory;
 use crate::revoked_keys::RevocationReport;
 use crate::types::{ClusterIdentity, CommandBatch, Entry, LogId, Vote};
 
@@ -88,13 +89,13 @@ pub(crate) enum Request {
     ReportRevocations(RevocationReport),
     /// Answered by `Revocations`, also while the boot gate is closed.
     GetRevocations,
-    /// Only release 0.3.0 sends this, `GetNotice` and `GetMembershipHistory`. Answered by `RemovedLearners`.
+    /// Only release 0.3.0 sends this and `GetNotice`. Answered by `RemovedLearners`.
     GetRemovedLearners,
     /// Answered by `EntryHash`.
     HashEntries { first_index: u64, target: LogId },
     /// Rejected.
     GetNotice,
-    /// Answered by `MembershipHistory`.
+    /// Answered by `MembershipHistory`, also while the boot gate is closed. Release 0.4.0 reports none.
     GetMembershipHistory,
     /// Answered by `Value`. From feature version 4.
     ReadValue(Bytes),
@@ -131,9 +132,6 @@ pub(crate) struct SignedHeaders {
     pub committed: Option<Bytes>,
     pub theft_proofs: Vec<Bytes>,
 }
-
-/// Ranges of log indexes, each with a hash.
-pub(crate) type MembershipHistory = Vec<(u64, u64, [u8; 32])>;
 
 /// What a listener compares with its own state before each request of the link.
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -229,6 +227,20 @@ pub(crate) struct Histories {
     pub logged: History,
     /// The replica takes part in Raft, and no witness has reported an entry that its log lacks.
     pub has_passed_gate: bool,
+    /// The committed ones, for `GetMembershipHistory`.
+    #[borsh(skip)]
+    pub memberships: MembershipHistory,
+}
+
+impl Histories {
+    pub fn are_comparable_by_term_ids(&self, other: &Self) -> bool {
+        self.committed.has_term_ids() && other.committed.has_term_ids()
+    }
+
+    /// Release 0.3.0 reports only memberships, and 0.4.0 only term ids.
+    pub fn get_committed_end_index(&self) -> u64 {
+        (self.committed.get_end_index()).max(self.memberships.get_end_index())
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

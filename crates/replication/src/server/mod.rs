@@ -182,9 +182,11 @@ impl RequestServer {
                 self.headers.receive_headers(headers).await;
                 return Ok(());
             }
-            // Release 0.3.0 waits for these answers, and concludes nothing from empty ones.
+            // Release 0.3.0 waits for this answer, and concludes nothing from an empty one.
             Request::GetRemovedLearners => Ok(Response::RemovedLearners(Default::default())),
-            Request::GetMembershipHistory => Ok(Response::MembershipHistory(Vec::new())),
+            Request::GetMembershipHistory => Ok(Response::MembershipHistory(
+                self.prober.get_histories().memberships,
+            )),
             Request::Operator(request) if peer_key == self.peers.own_key => {
                 Box::pin(self.answer_operator(request))
                     .await
@@ -241,7 +243,7 @@ impl RequestServer {
                 self.handle_heartbeat(&peer_key, heartbeat);
                 return Ok(());
             }
-            request => match self.raft_server.answer_request(&peer_key, request).await {
+            request => match self.raft_server.answer_request(&session, request).await {
                 Ok(response) => Ok(response),
                 Err(CopyError::Peer(error)) => Err(error),
                 Err(CopyError::Storage(error)) => return Err(error.into()),

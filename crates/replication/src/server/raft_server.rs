@@ -5,11 +5,12 @@ use std::sync::{Arc, OnceLock};
 use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest};
 use tokio::time::timeout;
 
+use super::session::Session;
 use crate::applier::Raft;
 use crate::compaction::check_apply_backlog;
 use crate::error::{CallError, CopyError};
 use crate::failover::FailoverHandle;
-use crate::membership::PublicKey;
+use crate::fork::PeerVerdicts;
 use crate::probe::Prober;
 use crate::proposal_queue::ProposalClass;
 use crate::proposals::ProposalBatcher;
@@ -25,20 +26,25 @@ pub(crate) struct RaftServer {
     pub prober: Arc<Prober>,
     pub failover: Arc<FailoverHandle>,
     pub proposals: Arc<ProposalBatcher>,
+    pub verdicts: Arc<PeerVerdicts>,
     pub snapshot_installer: SnapshotInstaller,
     pub staged_batches: IncomingBatches,
     pub max_log_bytes: u64,
 }
 
 impl RaftServer {
-    pub async fn answer_request(
+    pub(super) async fn answer_request(
         &self,
-        sender_key: &PublicKey,
+        session: &Session,
         request: Request,
     ) -> Result<Response, CopyError> {
         let raft = (self.raft.get())
             .ok_or_else(|| CallError::Rejected("the boot gate is closed".to_owned()))?;
-        self.check_sender(sender_key)?;
+        let sender_key = &session.link.get_peer_key();
+        session.read_sender_history(|history| {
+            self.verdicts
+                .check_sender(&self.prober, sender_key, history)
+        })?;
         if let Request::InstallSnapshot { vote, last_log_id } = request {
             let installation = (self.snapshot_installer).install_snapshot(
                 raft,
@@ -51,15 +57,6 @@ impl RaftServer {
         }
         let result = timeout(RESPONSE_TIMEOUT, self.handle_raft_request(raft, request)).await;
         Ok(result.map_err(CallError::from_failure)??)
-    }
-
-    /// A follower may have missed the sender's addition, but a sole voter cannot have.
-    fn check_sender(&self, sender_key: &PublicKey) -> Result<(), CallError> {
-        if self.prober.peers.find_node_id(sender_key).is_none() && self.prober.is_sole_voter() {
-            let cause = "this sole voter has not added the sender";
-            return Err(CallError::Rejected(cause.to_owned()));
-        }
-        Ok(())
     }
 
     async fn handle_raft_request(

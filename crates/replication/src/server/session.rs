@@ -41,6 +41,10 @@ impl Session {
         }
     }
 
+    pub fn read_sender_history<T>(&self, read: impl FnOnce(&History) -> T) -> T {
+        read(&self.sender_history.lock())
+    }
+
     fn has_other_history(&self, prober: &Prober) -> bool {
         (prober.storage.applier).read_history(|own| own.conflicts_with(&self.sender_history.lock()))
     }

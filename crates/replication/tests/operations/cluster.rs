@@ -128,8 +128,8 @@ pub struct Cluster {
     pub history: History,
     /// Whether a replica that starts is told that the list in its configuration is committed.
     pub is_config_committed: bool,
-    /// For the replicas that start from now on.
-    pub has_term_ids: bool,
+    /// By replica, from its next start on.
+    pub has_term_ids: Vec<bool>,
     nodes: Vec<Option<(Replica, TestMachine)>>,
     /// Bound but not listening, so that no other process takes the port of a stopped replica.
     _port_reservations: Vec<TcpSocket>,
@@ -160,7 +160,7 @@ impl Cluster {
             configs,
             history: History::default(),
             is_config_committed: true,
-            has_term_ids: true,
+            has_term_ids: vec![true; replica_count],
             nodes: vec![None; replica_count],
             _port_reservations: sockets,
             directory,
@@ -213,7 +213,7 @@ impl Cluster {
 
     fn open_machine(&self, index: usize) -> TestMachine {
         let mut machine = TestMachine::open(get_node_directory(&self.configs[index]));
-        machine.has_term_ids = self.has_term_ids;
+        machine.has_term_ids = self.has_term_ids[index];
         machine
     }
 

@@ -12,9 +12,90 @@ use frostproof_replication::{
 use futures::FutureExt;
 use parking_lot::Mutex;
 
-use crate::cluster::{Cluster, wait_until};
+use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::deployment::{Deployment, has_mismatch};
 use crate::support::{TestMachine, build_command, get_node_directory};
+
+const FIRST_FORKED_ID: u64 = 1 << 40;
+const FORK_TEXT: &str = "has led beside its cluster";
+
+/// Which histories have term ids. A cluster gets them once it is upgraded from release 0.3.0, and a fork
+/// can get there alone.
+#[derive(Clone, Copy, PartialEq)]
+enum TermIds {
+    Both,
+    Neither,
+    ForkOnly,
+}
+
+impl TermIds {
+    async fn launch_deployment(self, machine_count: usize, indexes: &[usize]) -> Deployment {
+        Deployment::launch_cluster(self.create_cluster(machine_count), indexes).await
+    }
+
+    fn create_cluster(self, machine_count: usize) -> Cluster {
+        let mut cluster = Cluster::new(machine_count);
+        cluster.has_term_ids.fill(self == Self::Both);
+        cluster
+    }
+
+    fn configure_fork(self, cluster: &mut Cluster, indexes: &[usize]) {
+        for &index in indexes {
+            cluster.has_term_ids[index] = self != Self::Neither;
+        }
+    }
+}
+
+/// Defines a test of each function for each value of [`TermIds`].
+macro_rules! define_fork_tests {
+    ($($name:ident,)*) => {$(
+        mod $name {
+            #[tokio::test]
+            async fn with_term_ids() {
+                super::$name(super::TermIds::Both).await;
+            }
+
+            #[tokio::test]
+            async fn without_term_ids() {
+                super::$name(super::TermIds::Neither).await;
+            }
+
+            #[tokio::test]
+            async fn with_term_ids_only_in_the_fork() {
+                super::$name(super::TermIds::ForkOnly).await;
+            }
+        }
+    )*};
+}
+
+define_fork_tests! {
+    fork_is_not_copied_whether_or_not_it_has_purged_its_log,
+    fork_whose_last_commands_equal_those_of_its_cluster_does_not_rejoin,
+    short_fork_does_not_rejoin,
+    fork_that_receives_the_later_list_stops_and_is_not_copied,
+    fork_that_meets_its_running_cluster_stops_and_neither_follows_nor_overwrites_it,
+    fork_whose_learners_have_the_node_ids_of_voters_is_not_copied,
+    fork_that_has_removed_its_learners_stops_instead_of_adding_its_former_peers,
+    fork_that_has_promoted_other_replicas_is_not_copied_after_a_purge,
+    fork_that_has_promoted_and_removed_other_replicas_is_not_copied,
+    fork_that_has_promoted_and_removed_other_replicas_is_not_copied_after_a_purge,
+    fork_is_not_copied_from_a_replica_that_has_its_state_from_a_snapshot,
+    fork_with_several_voters_and_its_running_cluster_do_not_overwrite_each_other,
+    fork_with_two_voters_stops_instead_of_adding_or_following_its_former_peers,
+    fork_with_two_voters_and_a_short_log_follows_no_former_peer,
+    fork_with_two_voters_keeps_no_unapplied_entry_under_a_reused_log_id,
+}
+
+/// The term in which a fork commits, compared with that of its cluster's last entries.
+#[derive(Clone, Copy, PartialEq)]
+enum ForkTerm {
+    Lower,
+    /// The fork reuses its cluster's log ids.
+    Equal,
+    Higher,
+}
+
+const FORK_TERMS: [ForkTerm; 3] = [ForkTerm::Lower, ForkTerm::Equal, ForkTerm::Higher];
 
 /// Grows `cluster` from replica 0 to three. Returns the configuration that replica 0 had alone, and
 /// keeps a backup of its disk from then.
@@ -119,7 +200,7 @@ async fn fork_that_release_0_3_has_recorded_stays_out_until_a_restore() {
     record.extend(crc32fast::hash(&record).to_le_bytes());
     fs::write(cluster.configs[0].data_dir.join("fork"), record).unwrap();
     cluster.start_node(0).await;
-    assert_refused(&cluster, 0, "has led beside its cluster").await;
+    assert_refused(&cluster, 0, FORK_TEXT).await;
 
     cluster.crash_node(0).await;
     let config = &cluster.configs[0];
@@ -131,39 +212,78 @@ async fn fork_that_release_0_3_has_recorded_stays_out_until_a_restore() {
     cluster.wait_for_gate(0, GateState::is_open).await;
 }
 
-/// Without a witness, it returns once the rolled-back replica leads alone while its peers are down.
-async fn fork_single_replica() -> (Cluster, ReplicaConfig) {
-    let (mut cluster, old_config) = grow_single_replica(Cluster::new(3)).await;
+/// Returns once the rolled-back replica 0 leads alone, without a witness, and its latest configuration.
+/// Its peers are down unless `is_cluster_running`, in which case they have elected another leader.
+async fn fork_single_replica(
+    term_ids: TermIds,
+    fork_term: ForkTerm,
+    is_cluster_running: bool,
+) -> (Cluster, ReplicaConfig) {
+    const LONG_DURATION: Duration = Duration::from_secs(10);
+    let mut cluster = term_ids.create_cluster(3);
+    let initial_settings = cluster.configs[0].settings.clone();
+    if fork_term == ForkTerm::Equal {
+        // A repeated election or a handover would raise the cluster's term.
+        for config in &mut cluster.configs {
+            config.settings.min_failure_timeout = LONG_DURATION;
+            config.settings.max_failure_timeout = LONG_DURATION;
+        }
+        cluster.configs[0].settings.leader_preference = LONG_DURATION;
+    }
+    let (mut cluster, old_config) = grow_single_replica(cluster).await;
+    for config in &mut cluster.configs {
+        config.settings = initial_settings.clone();
+    }
+    if fork_term == ForkTerm::Lower {
+        for _ in 0..2 {
+            cluster.crash_all().await;
+            cluster.start_all().await;
+        }
+        cluster.commit_commands(0, 1, 100).await;
+    }
+    let mut cluster_term = get_later_term(&cluster);
+    if !is_cluster_running {
+        // The followers stop first, since they would elect a successor at once.
+        cluster.crash_node(1).await;
+        cluster.crash_node(2).await;
+    }
     let latest_config = roll_back_replica(&mut cluster, old_config).await;
-    cluster.crash_all().await;
-    cluster.start_node(0).await;
-    cluster.wait_for_gate(0, GateState::is_open).await;
+    if is_cluster_running {
+        cluster.commit_commands(1, 5, 100).await;
+        cluster_term = cluster.get_status(1).term;
+    }
+    term_ids.configure_fork(&mut cluster, &[0]);
+    let min_term = (fork_term == ForkTerm::Higher).then_some(cluster_term);
+    start_above_term(&mut cluster, min_term).await;
     (cluster, latest_config)
 }
 
-/// As `fork_single_replica`, but the fork leads in the term of its peers' last entries, so that it
-/// reuses their log ids. A repeated election or a handover on either side would prevent that.
-async fn fork_in_the_same_term(has_term_ids: bool) -> (Cluster, ReplicaConfig) {
-    const LONG_DURATION: Duration = Duration::from_secs(10);
-    let mut cluster = Cluster::new(3);
-    cluster.has_term_ids = has_term_ids;
-    let initial_settings = cluster.configs[0].settings.clone();
-    for config in &mut cluster.configs {
-        config.settings.min_failure_timeout = LONG_DURATION;
-        config.settings.max_failure_timeout = LONG_DURATION;
+/// Restarts the sole voter 0 until it leads above `min_term`.
+async fn start_above_term(cluster: &mut Cluster, min_term: Option<u64>) {
+    loop {
+        cluster.start_node(0).await;
+        cluster.wait_for_gate(0, GateState::is_open).await;
+        if Some(cluster.get_status(0).term) > min_term {
+            break;
+        }
+        cluster.crash_node(0).await;
     }
-    cluster.configs[0].settings.leader_preference = LONG_DURATION;
-    let (mut cluster, old_config) = grow_single_replica(cluster).await;
-    // The followers stop first, since they would elect a successor at once.
-    for index in [1, 2] {
-        cluster.crash_node(index).await;
-        cluster.configs[index].settings = initial_settings.clone();
+}
+
+/// Fails if the replica at `index` adds a voter instead. It must stay out after a restart too.
+async fn assert_fork_stops(cluster: &mut Cluster, index: usize) {
+    let voter_count = cluster.get_status(index).voter_names.len();
+    let has_added_voter = || cluster.get_status(index).voter_names.len() > voter_count;
+    tokio::select! {
+        error = cluster.get_replica(index).wait_for_failure() => {
+            assert!(error.to_string().contains(FORK_TEXT), "{error}");
+        }
+        () = wait_until("the stop of the fork", has_added_voter) => panic!("the fork has joined its cluster"),
     }
-    cluster.configs[0].settings = initial_settings;
-    let latest_config = roll_back_replica(&mut cluster, old_config).await;
-    cluster.start_node(0).await;
-    cluster.wait_for_gate(0, GateState::is_open).await;
-    (cluster, latest_config)
+    assert!(!cluster.get_status(index).is_ready());
+    cluster.crash_node(index).await;
+    cluster.start_node(index).await;
+    assert_refused(cluster, index, FORK_TEXT).await;
 }
 
 async fn assert_refused(cluster: &Cluster, index: usize, expected_cause: &str) {
@@ -178,7 +298,7 @@ async fn assert_refused(cluster: &Cluster, index: usize, expected_cause: &str) {
 
 /// Commits `count` commands that the cluster is not expected to keep.
 async fn commit_forked_commands(cluster: &Cluster, count: usize, length: usize) {
-    for id in (1 << 40..).take(count) {
+    for id in (FIRST_FORKED_ID..).take(count) {
         let command = build_command(id, length);
         while cluster
             .get_replica(0)
@@ -189,34 +309,28 @@ async fn commit_forked_commands(cluster: &Cluster, count: usize, length: usize) 
     }
 }
 
-/// Returns once the applied membership of the replica at `index` has the keys of the first machines.
-async fn wait_for_member_count(cluster: &Cluster, index: usize, member_count: usize) {
-    wait_until("the added members", || {
-        let position = cluster
-            .get_machine(index)
-            .get_applied_position()
-            .unwrap()
-            .unwrap();
-        (cluster.configs[..member_count].iter()).all(|config| {
-            let key = config.signing_key.verifying_key();
-            memchr::memmem::find(&position.metadata, key.as_bytes()).is_some()
-        })
-    })
-    .await;
-}
-
-/// The cluster's last command was committed after the fork.
-fn assert_histories_apart(cluster: &Cluster, fork_indexes: &[usize], other_indexes: &[usize]) {
-    let last_id = cluster.history.get_acknowledged_count() as u64 - 1;
-    for (indexes, foreign_id) in [(fork_indexes, last_id), (other_indexes, 1 << 40)] {
+/// Fails if a replica has applied a command that the other side has committed since the rollback. The
+/// cluster's are those from `first_cluster_id` on.
+fn assert_histories_apart(
+    cluster: &Cluster,
+    first_cluster_id: u64,
+    fork_indexes: &[usize],
+    other_indexes: &[usize],
+) {
+    let sides = [
+        (fork_indexes, first_cluster_id..FIRST_FORKED_ID),
+        (other_indexes, FIRST_FORKED_ID..u64::MAX),
+    ];
+    for (indexes, foreign_ids) in sides {
         for &index in indexes {
             let applied = (cluster.get_machine(index).state.lock()).get_sequence_numbers();
-            assert!(!applied.contains_key(&foreign_id), "replica {index}");
-            assert_eq!(
-                cluster.get_replica(index).wait_for_failure().now_or_never(),
-                None
-            );
+            let foreign = applied.range(foreign_ids.clone()).next();
+            assert_eq!(foreign, None, "replica {index}");
         }
+    }
+    for &index in other_indexes {
+        let failure = cluster.get_replica(index).wait_for_failure().now_or_never();
+        assert_eq!(failure, None, "replica {index}");
     }
 }
 
@@ -224,119 +338,109 @@ async fn discard_fork(mut cluster: Cluster, latest_config: ReplicaConfig) {
     cluster.crash_node(0).await;
     cluster.erase_disk(0);
     cluster.configs[0] = latest_config;
+    cluster.has_term_ids[0] = cluster.has_term_ids[1];
     cluster.start_all().await;
     cluster.assert_nothing_lost().await;
+    assert_histories_apart(&cluster, 1, &[], &[0, 1, 2]);
 }
 
-#[tokio::test]
-async fn fork_is_not_copied_whether_or_not_it_has_purged_its_log() {
-    for is_purged in [false, true] {
-        let (mut cluster, latest_config) = fork_single_replica().await;
-        let first_segment = cluster.list_segments(0).remove(0);
-        commit_forked_commands(&cluster, 40, 100).await;
-        while is_purged && first_segment.exists() {
-            commit_forked_commands(&cluster, 1, 16 << 10).await;
-        }
-        cluster.crash_node(0).await;
+/// Restarts the fork with `latest_config`, beside its peers, and then discards it.
+async fn assert_restarted_fork_is_refused(mut cluster: Cluster, latest_config: ReplicaConfig) {
+    cluster.crash_node(0).await;
+    cluster.configs[0] = latest_config.clone();
+    for index in 0..3 {
+        cluster.start_node(index).await;
+    }
+    assert_refused(&cluster, 0, "different histories").await;
+    // They pass only if their log is the higher one.
+    for index in [1, 2] {
+        cluster
+            .wait_for_gate(index, |gate| {
+                gate.is_open() || has_mismatch(gate, "different histories")
+            })
+            .await;
+    }
+    discard_fork(cluster, latest_config).await;
+}
 
-        cluster.configs[0] = latest_config.clone();
-        for index in 0..3 {
-            cluster.start_node(index).await;
+async fn fork_is_not_copied_whether_or_not_it_has_purged_its_log(term_ids: TermIds) {
+    for fork_term in FORK_TERMS {
+        for is_purged in [false, true] {
+            let (cluster, latest_config) = fork_single_replica(term_ids, fork_term, false).await;
+            commit_forked_commands(&cluster, 40, 100).await;
+            if is_purged {
+                purge_forked_logs(&cluster, &[0]).await;
+            }
+            assert_restarted_fork_is_refused(cluster, latest_config).await;
         }
-        assert_refused(&cluster, 0, "different histories").await;
-        // They pass only if they had an election that makes their log the higher one.
-        for index in [1, 2] {
-            cluster
-                .wait_for_gate(index, |gate| {
-                    gate.is_open() || has_mismatch(gate, "different histories")
-                })
-                .await;
-        }
-        discard_fork(cluster, latest_config).await;
     }
 }
 
-#[tokio::test]
-async fn fork_whose_last_commands_equal_those_of_its_cluster_does_not_rejoin() {
-    let (mut cluster, latest_config) = fork_in_the_same_term(true).await;
+async fn fork_whose_last_commands_equal_those_of_its_cluster_does_not_rejoin(term_ids: TermIds) {
+    let (cluster, latest_config) = fork_single_replica(term_ids, ForkTerm::Equal, false).await;
     // The peers' logs are higher, and hold the commands 1 to 5 at these five log ids.
     commit_forked_commands(&cluster, 1, 100).await;
     for id in 2..=5 {
         let replica = cluster.get_replica(0);
         while replica.propose(build_command(id, 100)).await.is_err() {}
     }
-    cluster.crash_node(0).await;
-
-    cluster.configs[0] = latest_config.clone();
-    for index in 0..3 {
-        cluster.start_node(index).await;
-    }
-    assert_refused(&cluster, 0, "different histories").await;
-    discard_fork(cluster, latest_config).await;
+    assert_restarted_fork_is_refused(cluster, latest_config).await;
 }
 
-#[tokio::test]
-async fn short_fork_without_term_ids_does_not_rejoin() {
-    let (mut cluster, latest_config) = fork_in_the_same_term(false).await;
-    // The peers hold another command at this log id.
-    commit_forked_commands(&cluster, 1, 100).await;
-    cluster.crash_node(0).await;
-
-    cluster.configs[0] = latest_config.clone();
-    for index in 0..3 {
-        cluster.start_node(index).await;
+/// Its log ends before the index of the growth.
+async fn short_fork_does_not_rejoin(term_ids: TermIds) {
+    for fork_term in FORK_TERMS {
+        let (cluster, latest_config) = fork_single_replica(term_ids, fork_term, false).await;
+        commit_forked_commands(&cluster, 1, 100).await;
+        assert_restarted_fork_is_refused(cluster, latest_config).await;
     }
-    assert_refused(&cluster, 0, "different histories").await;
-    discard_fork(cluster, latest_config).await;
 }
 
-#[tokio::test]
-async fn long_fork_without_term_ids_is_not_copied() {
-    for is_purged in [false, true] {
-        let (mut cluster, latest_config) = fork_in_the_same_term(false).await;
-        commit_forked_commands(&cluster, 40, 100).await;
-        if is_purged {
-            purge_forked_logs(&cluster, &[0]).await;
+async fn fork_that_receives_the_later_list_stops_and_is_not_copied(term_ids: TermIds) {
+    for fork_term in FORK_TERMS {
+        for is_purged in [false, true] {
+            let (mut cluster, latest_config) =
+                fork_single_replica(term_ids, fork_term, false).await;
+            commit_forked_commands(&cluster, 40, 100).await;
+            if is_purged {
+                purge_forked_logs(&cluster, &[0]).await;
+            }
+            (cluster.get_replica(0))
+                .set_peers(latest_config.peers_serial, latest_config.peers.clone());
+            for index in [1, 2] {
+                cluster.start_node(index).await;
+            }
+            // With its old list, only its record keeps it out.
+            assert_fork_stops(&mut cluster, 0).await;
+            (cluster.get_replica(0))
+                .set_peers(latest_config.peers_serial, latest_config.peers.clone());
+            for index in [1, 2] {
+                assert_refused(&cluster, index, "different histories").await;
+            }
+            discard_fork(cluster, latest_config).await;
         }
-        (cluster.get_replica(0)).set_peers(latest_config.peers_serial, latest_config.peers.clone());
-        for index in [1, 2] {
-            cluster.start_node(index).await;
-        }
-        for index in [1, 2] {
-            assert_refused(&cluster, index, "different histories").await;
-        }
-        discard_fork(cluster, latest_config).await;
     }
 }
 
-#[tokio::test]
-async fn fork_that_receives_the_later_list_does_not_overwrite_its_former_peers() {
-    let (mut cluster, latest_config) = fork_single_replica().await;
-    commit_forked_commands(&cluster, 40, 100).await;
-    (cluster.get_replica(0)).set_peers(latest_config.peers_serial, latest_config.peers.clone());
-    for index in [1, 2] {
-        cluster.start_node(index).await;
+async fn fork_that_meets_its_running_cluster_stops_and_neither_follows_nor_overwrites_it(
+    term_ids: TermIds,
+) {
+    for fork_term in [ForkTerm::Lower, ForkTerm::Higher] {
+        // The fork's log ends before the index of the growth, or after the cluster's end.
+        for forked_count in [1, 60] {
+            let (mut cluster, latest_config) = fork_single_replica(term_ids, fork_term, true).await;
+            commit_forked_commands(&cluster, forked_count, 100).await;
+            let machine = cluster.get_machine(0).clone();
+            let applied = machine.state.lock().get_sequence_numbers();
+            (cluster.get_replica(0))
+                .set_peers(latest_config.peers_serial, latest_config.peers.clone());
+            assert_fork_stops(&mut cluster, 0).await;
+            assert_eq!(machine.state.lock().get_sequence_numbers(), applied);
+            cluster.commit_commands(1, 5, 100).await;
+            assert_histories_apart(&cluster, 1, &[0], &[1, 2]);
+            discard_fork(cluster, latest_config).await;
+        }
     }
-    for index in [1, 2] {
-        assert_refused(&cluster, index, "different histories").await;
-    }
-    discard_fork(cluster, latest_config).await;
-}
-
-#[tokio::test]
-async fn fork_that_meets_its_running_cluster_neither_follows_nor_overwrites_it() {
-    let (mut cluster, old_config) = grow_single_replica(Cluster::new(3)).await;
-    let latest_config = roll_back_replica(&mut cluster, old_config).await;
-    cluster.commit_commands(1, 5, 100).await;
-    cluster.start_node(0).await;
-    cluster.wait_for_gate(0, GateState::is_open).await;
-    commit_forked_commands(&cluster, 40, 100).await;
-    (cluster.get_replica(0)).set_peers(latest_config.peers_serial, latest_config.peers.clone());
-    wait_for_member_count(&cluster, 0, 3).await;
-    commit_forked_commands(&cluster, 40, 100).await;
-    cluster.commit_commands(1, 5, 100).await;
-    assert_histories_apart(&cluster, &[0], &[1, 2]);
-    discard_fork(cluster, latest_config).await;
 }
 
 /// Returns a term that the replicas 0 to 2 do not exceed if they are stopped now.
@@ -347,24 +451,24 @@ fn get_later_term(cluster: &Cluster) -> u64 {
 }
 
 /// Stops all replicas, rolls replica 0 back, and restarts it until it leads above `min_term`.
-async fn start_fork(cluster: &mut Cluster, old_config: ReplicaConfig, min_term: Option<u64>) {
+async fn start_fork(
+    cluster: &mut Cluster,
+    term_ids: TermIds,
+    old_config: ReplicaConfig,
+    min_term: Option<u64>,
+) {
     cluster.crash_all().await;
     cluster.restore_disk(0);
     cluster.configs[0] = old_config;
-    loop {
-        cluster.start_node(0).await;
-        cluster.wait_for_gate(0, GateState::is_open).await;
-        if Some(cluster.get_status(0).term) > min_term {
-            break;
-        }
-        cluster.crash_node(0).await;
-    }
+    let fork_indexes = Vec::from_iter([0].into_iter().chain(3..cluster.configs.len()));
+    term_ids.configure_fork(cluster, &fork_indexes);
+    start_above_term(cluster, min_term).await;
 }
 
 /// The cluster gives the node ids 1 and 2 to voters. Replica 0 is then rolled back, and gives them to
 /// the learners 3 and 4. Returns while it runs beside those, with a higher log than its cluster's.
-async fn fork_with_other_learners() -> Deployment {
-    let mut deployment = Deployment::launch(7, &[0]).await;
+async fn fork_with_other_learners(term_ids: TermIds) -> Deployment {
+    let mut deployment = term_ids.launch_deployment(7, &[0]).await;
     deployment.cluster.shut_down_node(0).await;
     deployment.cluster.back_up_disk(0);
     let old_config = deployment.cluster.configs[0].clone();
@@ -373,7 +477,13 @@ async fn fork_with_other_learners() -> Deployment {
     deployment.start_voters(&[0, 1, 2]).await;
     deployment.cluster.commit_commands(0, 5, 100).await;
     let min_fork_term = get_later_term(&deployment.cluster);
-    start_fork(&mut deployment.cluster, old_config, Some(min_fork_term)).await;
+    start_fork(
+        &mut deployment.cluster,
+        term_ids,
+        old_config,
+        Some(min_fork_term),
+    )
+    .await;
     // Three of seven are no majority, so nobody is promoted.
     deployment.publish_peers(&Vec::from_iter(0..7), &[0, 3, 4]);
     let cluster = &mut deployment.cluster;
@@ -400,10 +510,9 @@ async fn remove_learners_and_purge(deployment: &mut Deployment) {
     purge_forked_logs(cluster, &[0]).await;
 }
 
-#[tokio::test]
-async fn fork_whose_learners_have_the_node_ids_of_voters_is_not_copied() {
+async fn fork_whose_learners_have_the_node_ids_of_voters_is_not_copied(term_ids: TermIds) {
     for are_learners_removed in [true, false] {
-        let mut deployment = fork_with_other_learners().await;
+        let mut deployment = fork_with_other_learners(term_ids).await;
         if are_learners_removed {
             remove_learners_and_purge(&mut deployment).await;
         }
@@ -422,28 +531,31 @@ async fn fork_whose_learners_have_the_node_ids_of_voters_is_not_copied() {
     }
 }
 
-#[tokio::test]
-async fn fork_that_has_removed_its_learners_does_not_overwrite_its_former_peers() {
-    let mut deployment = fork_with_other_learners().await;
+async fn fork_that_has_removed_its_learners_stops_instead_of_adding_its_former_peers(
+    term_ids: TermIds,
+) {
+    let mut deployment = fork_with_other_learners(term_ids).await;
     remove_learners_and_purge(&mut deployment).await;
     deployment.publish_peers(&[0, 1, 2], &[0, 1, 2]);
     let cluster = &mut deployment.cluster;
     for index in [1, 2] {
         cluster.start_node(index).await;
     }
+    assert_fork_stops(cluster, 0).await;
     for index in [1, 2] {
         assert_refused(cluster, index, "different histories").await;
     }
     cluster.crash_node(0).await;
     cluster.erase_disk(0);
+    cluster.has_term_ids[0] = cluster.has_term_ids[1];
     deployment.start_voters(&[0, 1, 2]).await;
     deployment.cluster.assert_nothing_lost().await;
 }
 
 /// Replica 0 promotes the replicas 1 and 2, is rolled back, and promotes 3 and 4. Returns while those
 /// three run, with the configuration that replica 0 had before the rollback.
-async fn start_grown_fork(has_higher_term: bool) -> (Deployment, ReplicaConfig) {
-    let mut deployment = Deployment::launch(6, &[0]).await;
+async fn start_grown_fork(term_ids: TermIds, has_higher_term: bool) -> (Deployment, ReplicaConfig) {
+    let mut deployment = term_ids.launch_deployment(6, &[0]).await;
     deployment.cluster.shut_down_node(0).await;
     deployment.cluster.back_up_disk(0);
     let old_config = deployment.cluster.configs[0].clone();
@@ -452,7 +564,7 @@ async fn start_grown_fork(has_higher_term: bool) -> (Deployment, ReplicaConfig) 
     deployment.start_voters(&[0, 1, 2]).await;
     let cluster_config = deployment.cluster.configs[0].clone();
     let min_fork_term = has_higher_term.then(|| get_later_term(&deployment.cluster));
-    start_fork(&mut deployment.cluster, old_config, min_fork_term).await;
+    start_fork(&mut deployment.cluster, term_ids, old_config, min_fork_term).await;
     deployment.publish_peers(&[0, 3, 4], &[0, 3, 4]);
     deployment.start_voters(&[0, 3, 4]).await;
     (deployment, cluster_config)
@@ -470,9 +582,9 @@ async fn purge_forked_logs(cluster: &Cluster, indexes: &[usize]) {
 
 /// The fork of `start_grown_fork` goes on with `fork_indexes`, and lists replica 1. Returns whether
 /// that refuses the log.
-async fn is_grown_fork_refused(fork_indexes: &[usize], is_purged: bool) -> bool {
+async fn is_grown_fork_refused(term_ids: TermIds, fork_indexes: &[usize], is_purged: bool) -> bool {
     // Without a purge, a higher term would already show in the log ids.
-    let (mut deployment, _) = start_grown_fork(is_purged).await;
+    let (mut deployment, _) = start_grown_fork(term_ids, is_purged).await;
     deployment.publish_peers(fork_indexes, &[0, 3, 4]);
     deployment.start_voters(fork_indexes).await;
     commit_forked_commands(&deployment.cluster, 40, 100).await;
@@ -495,32 +607,28 @@ async fn is_former_peer_refusing(deployment: &mut Deployment, fork_indexes: &[us
     is_refused(&cluster.get_status(1).gate)
 }
 
-#[tokio::test]
-async fn fork_that_has_promoted_other_replicas_is_not_copied_after_a_purge() {
-    assert!(is_grown_fork_refused(&[0, 3, 4], true).await);
+async fn fork_that_has_promoted_other_replicas_is_not_copied_after_a_purge(term_ids: TermIds) {
+    assert!(is_grown_fork_refused(term_ids, &[0, 3, 4], true).await);
 }
 
-#[tokio::test]
-async fn fork_that_has_promoted_and_removed_other_replicas_is_not_copied() {
-    assert!(is_grown_fork_refused(&[0], false).await);
+async fn fork_that_has_promoted_and_removed_other_replicas_is_not_copied(term_ids: TermIds) {
+    assert!(is_grown_fork_refused(term_ids, &[0], false).await);
 }
 
-#[tokio::test]
-async fn fork_that_has_promoted_and_removed_other_replicas_is_not_copied_after_a_purge() {
-    assert!(is_grown_fork_refused(&[0], true).await);
+async fn fork_that_has_promoted_and_removed_other_replicas_is_not_copied_after_a_purge(
+    term_ids: TermIds,
+) {
+    assert!(is_grown_fork_refused(term_ids, &[0], true).await);
 }
 
-#[tokio::test]
-async fn fork_is_not_copied_from_a_replica_that_has_its_state_from_a_snapshot() {
+async fn fork_is_not_copied_from_a_replica_that_has_its_state_from_a_snapshot(term_ids: TermIds) {
     // Replica 5 gets a node id that the cluster has not assigned, and ends as the only voter.
-    let (mut deployment, _) = start_grown_fork(true).await;
+    let (mut deployment, _) = start_grown_fork(term_ids, true).await;
     purge_forked_logs(&deployment.cluster, &[0, 3, 4]).await;
     for indexes in [&[0, 5][..], &[5]] {
         deployment.publish_peers(indexes, &[0, 3, 4, 5]);
         deployment.start_voters(indexes).await;
     }
-    // The status shows the new voters before their entry is durable. A later commit implies that it is.
-    deployment.cluster.commit_commands(5, 1, 100).await;
     deployment.cluster.crash_all().await;
     deployment.start_voters(&[5]).await;
     deployment.publish_peers(&[5, 1], &[5, 1]);
@@ -528,15 +636,17 @@ async fn fork_is_not_copied_from_a_replica_that_has_its_state_from_a_snapshot() 
     assert_refused(&deployment.cluster, 1, "different histories").await;
 }
 
-#[tokio::test]
-async fn fork_with_several_voters_and_its_running_cluster_do_not_overwrite_each_other() {
+async fn fork_with_several_voters_and_its_running_cluster_do_not_overwrite_each_other(
+    term_ids: TermIds,
+) {
     for has_higher_term in [true, false] {
-        let (mut deployment, cluster_config) = start_grown_fork(has_higher_term).await;
+        let (mut deployment, cluster_config) = start_grown_fork(term_ids, has_higher_term).await;
         // The replicas 1 and 2 pass their gates beside an emptied replica 0, and then serve without it.
         let cluster = &mut deployment.cluster;
         cluster.crash_node(0).await;
         cluster.back_up_disk(0);
         cluster.erase_disk(0);
+        cluster.has_term_ids[0] = cluster.has_term_ids[1];
         let fork_config = std::mem::replace(&mut cluster.configs[0], cluster_config);
         deployment.start_voters(&[0, 1, 2]).await;
         // A new serial follows the end of the joint membership, which needs replica 0.
@@ -546,6 +656,7 @@ async fn fork_with_several_voters_and_its_running_cluster_do_not_overwrite_each_
         cluster.commit_commands(1, 5, 100).await;
         cluster.restore_disk(0);
         cluster.configs[0] = fork_config;
+        term_ids.configure_fork(cluster, &[0]);
         deployment.start_voters(&[0, 3, 4]).await;
         commit_forked_commands(&deployment.cluster, 40, 100).await;
 
@@ -557,7 +668,7 @@ async fn fork_with_several_voters_and_its_running_cluster_do_not_overwrite_each_
         for index in indexes {
             let applied = (cluster.get_machine(index).state.lock()).get_sequence_numbers();
             let is_forked = ![1, 2].contains(&index);
-            assert_eq!(applied.contains_key(&(1 << 40)), is_forked, "{index}");
+            assert_eq!(applied.contains_key(&FIRST_FORKED_ID), is_forked, "{index}");
             assert_eq!(applied.contains_key(&5), !is_forked, "{index}");
         }
         for index in indexes {
@@ -574,9 +685,9 @@ async fn fork_with_several_voters_and_its_running_cluster_do_not_overwrite_each_
 
 /// Grows a cluster from the replicas 0 and 1 to five, and rolls those two back. Returns while they
 /// have committed `forked_count` commands of their own, beside the other three.
-async fn start_two_voter_fork(forked_count: usize) -> Deployment {
+async fn start_two_voter_fork(term_ids: TermIds, forked_count: usize) -> Deployment {
     let indexes = [0, 1, 2, 3, 4];
-    let mut deployment = Deployment::launch(5, &[0, 1]).await;
+    let mut deployment = term_ids.launch_deployment(5, &[0, 1]).await;
     deployment.cluster.crash_all().await;
     let old_configs = deployment.cluster.configs[..2].to_vec();
     for index in [0, 1] {
@@ -595,22 +706,27 @@ async fn start_two_voter_fork(forked_count: usize) -> Deployment {
         cluster.configs[index] = config;
     }
     cluster.commit_commands(2, 5, 100).await;
+    term_ids.configure_fork(cluster, &[0, 1]);
     deployment.start_voters(&[0, 1]).await;
     commit_forked_commands(&deployment.cluster, forked_count, 100).await;
     deployment
 }
 
-#[tokio::test]
-async fn fork_with_two_voters_neither_overwrites_nor_follows_its_former_peers() {
+async fn fork_with_two_voters_stops_instead_of_adding_or_following_its_former_peers(
+    term_ids: TermIds,
+) {
     // The fork's log ends before or after the index of the growth.
     for forked_count in [2, 60] {
-        let mut deployment = start_two_voter_fork(forked_count).await;
+        let mut deployment = start_two_voter_fork(term_ids, forked_count).await;
         deployment.publish_peers_again(&[0, 1, 2, 3, 4], &[0, 1]);
         let cluster = &mut deployment.cluster;
-        wait_for_member_count(cluster, 0, 5).await;
-        commit_forked_commands(cluster, forked_count, 100).await;
+        for index in [0, 1] {
+            let error =
+                limit_duration("failure", cluster.get_replica(index).wait_for_failure()).await;
+            assert!(error.to_string().contains(FORK_TEXT), "{error}");
+        }
         cluster.commit_commands(2, 5, 100).await;
-        assert_histories_apart(cluster, &[0, 1], &[2, 3, 4]);
+        assert_histories_apart(cluster, 1, &[0, 1], &[2, 3, 4]);
         for index in [0, 1] {
             cluster.crash_node(index).await;
         }
@@ -618,28 +734,27 @@ async fn fork_with_two_voters_neither_overwrites_nor_follows_its_former_peers() 
     }
 }
 
-#[tokio::test]
-async fn fork_with_two_voters_and_a_short_log_follows_no_former_peer() {
-    let mut deployment = start_two_voter_fork(2).await;
+async fn fork_with_two_voters_and_a_short_log_follows_no_former_peer(term_ids: TermIds) {
+    let mut deployment = start_two_voter_fork(term_ids, 2).await;
     // Without a majority, replica 0 commits no membership that would show the fork.
     deployment.cluster.crash_node(1).await;
     deployment.publish_peers_again(&[0, 1, 2, 3, 4], &[0]);
-    // Time for the entries that it must not take.
-    tokio::time::sleep(Duration::from_secs(3)).await;
     let cluster = &mut deployment.cluster;
-    let applied = cluster.get_machine(0).state.lock().get_sequence_numbers();
-    assert!(!applied.contains_key(&15));
+    let error = limit_duration("failure", cluster.get_replica(0).wait_for_failure()).await;
+    assert!(error.to_string().contains(FORK_TEXT), "{error}");
+    assert_histories_apart(cluster, 1, &[0], &[2, 3, 4]);
 
     let snapshot = cluster.get_machine(0).clone().create_snapshot().unwrap();
     snapshot.persist().unwrap();
     cluster.crash_node(0).await;
+    // The boot gate must refuse the log without the record too.
+    fs::remove_file(cluster.configs[0].data_dir.join("fork")).unwrap();
     cluster.start_node(0).await;
     assert_refused(cluster, 0, "different histories").await;
 }
 
-#[tokio::test]
-async fn fork_with_two_voters_keeps_no_unapplied_entry_under_a_reused_log_id() {
-    let mut deployment = start_two_voter_fork(2).await;
+async fn fork_with_two_voters_keeps_no_unapplied_entry_under_a_reused_log_id(term_ids: TermIds) {
+    let mut deployment = start_two_voter_fork(term_ids, 2).await;
     for index in [0, 1] {
         deployment.cluster.crash_node(index).await;
     }
@@ -655,6 +770,22 @@ async fn fork_with_two_voters_keeps_no_unapplied_entry_under_a_reused_log_id() {
         cluster.crash_node(0).await;
     }
     cluster.assert_nothing_lost().await;
+}
+
+/// Its log lists it as a voter and its cluster's does not, as with a fork's former peer.
+#[tokio::test]
+async fn removed_voter_returns_with_its_disk_and_stops_nobody() {
+    for term_ids in [TermIds::Both, TermIds::Neither] {
+        let mut deployment = term_ids.launch_deployment(2, &[0, 1]).await;
+        deployment.cluster.commit_commands(0, 5, 100).await;
+        deployment.publish_peers(&[0], &[0, 1]);
+        deployment.start_voters(&[0]).await;
+        deployment.cluster.crash_node(1).await;
+        deployment.cluster.commit_commands(0, 5, 100).await;
+        deployment.publish_peers(&[0, 1], &[0, 1]);
+        deployment.start_voters(&[0, 1]).await;
+        deployment.cluster.assert_nothing_lost().await;
+    }
 }
 
 #[tokio::test]

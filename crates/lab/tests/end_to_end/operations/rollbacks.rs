@@ -253,6 +253,37 @@ async fn first_gateway_that_is_rolled_back_to_before_the_growth_stays_closed() -
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn single_gateway_refuses_peers_that_a_rollback_would_remove() -> Result<()> {
+    let topology = Topology {
+        gateways: 1,
+        ..Topology::default()
+    };
+    let cluster = TestCluster::start_with(&topology, NodeSettings::new(), json!([])).await;
+    let first = cluster.cluster.get_node(GATEWAYS[0])?;
+    let nodes = [NewNode::create(&cluster, GATEWAYS[1], &first.name)?];
+    let manifest_path = first.data_dir.join("manifest.json");
+    fs::copy(&cluster.cluster.manifest, &manifest_path)?;
+    let mut config: toml::Table = fs::read_to_string(&first.config)?.parse()?;
+    config["manifest"] = manifest_path.display().to_string().into();
+    fs::write(&first.config, config.to_string())?;
+    cluster.restart_node(&first.name)?;
+    cluster.wait_until_ready().await?;
+
+    let previous = cluster.client.get_status().await?;
+    let error = change_gateways(&cluster, &nodes, &[]).await.unwrap_err();
+    for text in ["install it by hand", "is inside data_dir"] {
+        assert!(error.to_string().contains(text), "{error}");
+    }
+    let status = cluster.client.get_status().await?;
+    assert_eq!(
+        status.other_fields["manifest_serial"],
+        previous.other_fields["manifest_serial"]
+    );
+    assert_eq!(status.voters, previous.voters);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn emptied_gateway_rejoins_after_both_of_its_first_peers_were_rekeyed() -> Result<()> {
     let cluster = TestCluster::start(json!([])).await;
     copy_manifest(&cluster, cluster.cluster.get_node(GATEWAYS[0])?)?;
