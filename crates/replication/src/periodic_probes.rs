@@ -19,22 +19,22 @@ const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Whether another incarnation has declared this replica lost, and runs on so many voters that the
 /// rest is no majority. The fence alone could come from the old cluster, and stop a restored replica.
-fn is_replaced(prober: &Prober, status: &StatusPublisher) -> bool {
+fn is_replaced(prober: &Prober) -> bool {
     let own_incarnation = prober.peers.dialer.get_incarnation();
-    let voter_names = status.borrow().voter_names.clone();
+    let voters = prober.peers.get_membership().list_voters().peers;
     (prober.storage.gate.get_record().fences.iter())
         .filter(|fence| {
             fence.key == prober.peers.own_key && Some(fence.incarnation) != own_incarnation
         })
         .any(|fence| {
-            let replaced_count = (voter_names.keys())
-                .filter_map(|node_id| prober.peers.get_member(*node_id))
+            let replaced_count = (voters.iter())
+                .filter_map(|voter| prober.peers.find_client(&voter.public_key))
                 .filter(|client| {
                     client.data.is_connected()
                         && client.data.get_peer_incarnation() == Some(fence.incarnation)
                 })
                 .count();
-            replaced_count > 0 && 2 * replaced_count >= voter_names.len()
+            replaced_count > 0 && 2 * replaced_count >= voters.len()
         })
 }
 
@@ -59,7 +59,7 @@ pub(crate) async fn probe_periodically(
             prober.publish_link_identity();
         }
         let lacks_leader = raft.get().is_some() && status.borrow().leader_index.is_none();
-        replaced_since = (lacks_leader && is_replaced(prober, status))
+        replaced_since = (lacks_leader && is_replaced(prober))
             .then(|| replaced_since.unwrap_or_else(Instant::now));
         if replaced_since.is_some_and(|since| since.elapsed() >= REPLACEMENT_TIMEOUT) {
             return Error::DeclaredLost;

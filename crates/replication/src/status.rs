@@ -87,9 +87,9 @@ pub struct Status {
     /// The leader's node id. `None` during an election, and while this replica is cut off from a
     /// leader or a majority.
     pub leader_index: Option<usize>,
-    /// The names of the voters, by node id.
+    /// The names of the voters of the last committed membership, by node id.
     pub voter_names: Arc<BTreeMap<usize, String>>,
-    /// The public keys of the voters. Empty until the replica takes part in Raft.
+    /// The public keys of the voters of the last membership in the log. Empty until the replica takes part in Raft.
     pub voter_keys: Arc<Vec<[u8; 32]>>,
     /// Increases with every election, by varying steps. No two leaders share a term.
     pub term: u64,

@@ -40,6 +40,7 @@ impl FailoverDriver<'_> {
         let mut status = self.status.subscribe();
         let mut timer = pin!(sleep_until(Instant::now()));
         let mut membership_log_id = None;
+        let mut committed_membership_log_id = None;
         let mut counted_term = None;
         let mut is_settled = false;
         loop {
@@ -66,6 +67,10 @@ impl FailoverDriver<'_> {
                     if let Err(error) = self.handle_membership(&metrics) {
                         return error;
                     }
+                }
+                if committed_membership_log_id != *metrics.committed_membership_config.log_id() {
+                    committed_membership_log_id = *metrics.committed_membership_config.log_id();
+                    self.publish_voter_names(&metrics);
                 }
                 let local = self.read_local_state(&metrics);
                 let mut monitor = self.handle.monitor.lock();
@@ -122,15 +127,22 @@ impl FailoverDriver<'_> {
         {
             return Err(Error::AddedAgain);
         }
-        let voter_names = (metrics.membership_config.voter_ids())
-            .map(|node_id| (node_id as usize, membership.members[&node_id].name.clone()));
         let voter_keys = (metrics.membership_config.voter_ids())
             .map(|node_id| membership.members[&node_id].public_key);
-        self.status.update(|status| {
-            status.voter_names = Arc::new(voter_names.collect());
-            status.voter_keys = Arc::new(voter_keys.collect());
-        });
+        (self.status).update(|status| status.voter_keys = Arc::new(voter_keys.collect()));
         Ok(())
+    }
+
+    /// An operator stops a removed replica on this signal. A crash could undo an uncommitted removal.
+    fn publish_voter_names(&self, metrics: &RaftMetrics<TypeConfig>) {
+        let committed = Membership::from(metrics.committed_membership_config.membership());
+        let members = match committed.has_keys() {
+            true => &committed.members,
+            false => &self.peers.initial_membership.members,
+        };
+        let voter_names = (metrics.committed_membership_config.voter_ids())
+            .filter_map(|node_id| Some((node_id as usize, members.get(&node_id)?.name.clone())));
+        (self.status).update(|status| status.voter_names = Arc::new(voter_names.collect()));
     }
 
     fn read_local_state<'m>(&self, metrics: &'m RaftMetrics<TypeConfig>) -> LocalState<'m> {

@@ -1,8 +1,12 @@
 //! Adding, removing and replacing replicas.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use frostproof_replication::{Error, GateState, StateMachine};
+use frostproof_replication::{
+    Error, GateState, History, StateMachine, WitnessObjection, Witnesses,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::cluster::{Cluster, PartitionConnector, limit_duration, wait_until};
@@ -51,6 +55,70 @@ async fn status_does_not_list_a_learner_as_a_voter() {
     cluster.wait_for_gate(1, GateState::is_open).await;
     let voter_keys = cluster.get_status(0).voter_keys;
     assert_eq!(*voter_keys, [deployment.machines[0].public_key]);
+}
+
+/// Starts a partition at the last check before a promotion.
+#[derive(Debug)]
+struct PartitioningWitness {
+    is_armed: AtomicBool,
+    partition: CancellationToken,
+}
+
+impl Witnesses for PartitioningWitness {
+    fn check_cold_start(&self, _: &History, _: u64) -> Result<(), WitnessObjection> {
+        Ok(())
+    }
+
+    fn get_reported_incarnation(&self) -> Result<u64, String> {
+        Ok(0)
+    }
+
+    fn has_member_checkpoints(&self) -> bool {
+        false
+    }
+
+    fn is_witnessed(&self, _: &History, _: u64) -> bool {
+        let is_armed = self.is_armed.load(Ordering::Relaxed);
+        if is_armed {
+            self.partition.cancel();
+        }
+        is_armed
+    }
+}
+
+#[tokio::test]
+async fn status_lists_only_committed_voters() {
+    let mut deployment = Deployment::launch(2, &[0]).await;
+    let partition = CancellationToken::new();
+    let witness = Arc::new(PartitioningWitness {
+        is_armed: AtomicBool::new(false),
+        partition: partition.clone(),
+    });
+    let connector = PartitionConnector {
+        addresses: vec![deployment.machines[1].address.clone()],
+        partition,
+    };
+    let cluster = &mut deployment.cluster;
+    cluster.crash_node(0).await;
+    cluster.configs[0].witnesses = Some(witness.clone());
+    // The learner must count as reachable at that check, however late its heartbeats are.
+    cluster.configs[0].settings.min_failure_timeout = Duration::from_secs(120);
+    cluster.configs[0].settings.max_failure_timeout = Duration::from_secs(120);
+    cluster.start_node_with_connector(0, connector).await;
+    cluster.wait_for_gate(0, GateState::is_open).await;
+    deployment.start_with_next_list(1, &[0, 1]).await;
+    deployment.prepare_peers(0, &[0, 1]).await.unwrap();
+    deployment.commit_serial(&[0, 1], &[0, 1]).await;
+    let cluster = &deployment.cluster;
+    // The learner has then acknowledged the last membership.
+    cluster.commit_commands(1, 5, 100).await;
+
+    witness.is_armed.store(true, Ordering::Relaxed);
+    wait_until("the promotion's entry", || {
+        cluster.get_status(0).voter_keys.len() == 2
+    })
+    .await;
+    assert!(cluster.get_status(0).voter_names.keys().eq(&[0]));
 }
 
 #[tokio::test]
