@@ -6,6 +6,7 @@ import itertools
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -21,6 +22,8 @@ from typing import Any
 
 TIMEOUT_SECONDS = 120
 GROUP_COUNT = 8
+# The new programs' (docs/compatibility.md).
+COMMAND_VERSION = 5
 # Requests that must be signed between two steps, so that each combination of versions serves load.
 REQUESTS_PER_STEP = 50
 MAX_TRANSFER_COUNT = 20
@@ -346,9 +349,9 @@ class Cluster:
 
         wait_until(f"every node to load edition {self.serial}", is_loaded)
 
-    def has_raised_command_version(self) -> bool:
-        logs = [node.log.read_bytes() for node in self.get_nodes("gateway")]
-        return any(b"raised the command version" in log for log in logs)
+    def list_raised_versions(self) -> list[int]:
+        log = b"".join(node.log.read_bytes() for node in self.get_nodes("gateway"))
+        return list(map(int, re.findall(rb"raised the command version version=(\d+)", log)))
 
     def read_stored_documents(self) -> dict[str, Any]:
         url = self.urls[0]
@@ -425,11 +428,11 @@ def upgrade_gateways(cluster: Cluster) -> None:
             cluster.transfer_leadership(gateway)
             cluster.wait_for_signatures()
         cluster.wait_for_edition()
-    if cluster.has_raised_command_version():
+    if cluster.list_raised_versions():
         raise RuntimeError(f"the command version was raised beside old {last.name}")
 
     cluster.upgrade_node(last)
-    wait_until("the raise of the command version", cluster.has_raised_command_version)
+    wait_until("the last raise", lambda: COMMAND_VERSION in cluster.list_raised_versions())
     cluster.wait_for_edition()
     for fault in [signal.SIGKILL, signal.SIGSTOP]:
         cluster.replace_leader(fault)

@@ -55,6 +55,9 @@ impl BodyReader {
             .await?;
         // The token may have been revoked, or have expired, during the upload.
         self.authenticator.check_token(&token_hash)?;
+        if let Some(job) = &caller.job {
+            job.check_expiry()?;
+        }
         Ok(body)
     }
 

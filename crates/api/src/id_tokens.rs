@@ -102,6 +102,10 @@ impl Job {
         }))
     }
 
+    pub fn check_expiry(&self) -> Result<(), TokenError> {
+        self.verified.check_expiry(get_unix_ms(), 0)
+    }
+
     pub fn select_stored_claims(&self, publisher: &TokenRecord) -> Claims {
         let rule = publisher.scope.get_rule();
         let is_stored = |name: &String| {
@@ -227,7 +231,7 @@ impl IdTokenVerifier {
     /// Returns no job whose token has expired, or whose key its issuer has withdrawn.
     fn find_cached_job(&self, bearer_hash: &Hash) -> Option<Arc<Job>> {
         let job = self.lock_jobs().get(bearer_hash)?.clone();
-        job.verified.check_expiry(get_unix_ms(), 0).ok()?;
+        job.check_expiry().ok()?;
         let (issuer, key_id) = (job.id_token.get_issuer(), job.id_token.get_key_id());
         let is_current = self
             .lock_keys()
@@ -346,6 +350,7 @@ impl From<TokenError> for Problem {
         let code = match error {
             TokenError::Invalid(_) => ErrorCode::InvalidIdToken,
             TokenError::Expired { .. } => ErrorCode::IdTokenExpired,
+            TokenError::Early { .. } => ErrorCode::Unavailable,
             TokenError::WrongAudience { .. } => ErrorCode::WrongAudience,
             TokenError::UntrustedIssuer(_) => ErrorCode::UntrustedIssuer,
             TokenError::IssuerUnavailable { .. } => ErrorCode::IssuerUnavailable,

@@ -21,11 +21,14 @@ pub enum TokenError {
     Invalid(String),
     #[error("the ID token expired {age_seconds} s ago")]
     Expired { age_seconds: u64 },
+    /// This machine's clock may be behind, so another machine or a retry can accept the token.
+    #[error("the ID token becomes valid in {early_seconds} s by this machine's clock")]
+    Early { early_seconds: u64 },
     #[error("the ID token has the audience {actual:?}, expected {expected:?}")]
     WrongAudience { actual: String, expected: String },
     #[error("no trusted publisher has the issuer {0:?}")]
     UntrustedIssuer(String),
-    /// The only error that a retry can remove.
+    /// A retry can remove it.
     #[error("cannot fetch the keys of the issuer {issuer}: {cause}")]
     IssuerUnavailable { issuer: String, cause: String },
 }
@@ -151,9 +154,7 @@ impl IdToken {
         self.check_signature(&key)?;
         let early_seconds = self.start_unix_seconds.saturating_sub(unix_ms / 1000);
         if early_seconds > MAX_CLOCK_SKEW_SECONDS {
-            return Err(TokenError::Invalid(format!(
-                "it becomes valid in {early_seconds} s"
-            )));
+            return Err(TokenError::Early { early_seconds });
         }
         let remaining_seconds = self.expiry_unix_seconds.saturating_sub(unix_ms / 1000);
         if remaining_seconds > MAX_REMAINING_SECONDS {

@@ -393,3 +393,37 @@ async fn command_that_is_delayed_beyond_its_jobs_lifetime_stores_nothing() {
     reply.expect_problem(503, "unavailable");
     assert_eq!(cluster.reader.get_totals().accepted_count, 0);
 }
+
+#[tokio::test]
+async fn id_token_that_starts_later_gets_a_retryable_answer() {
+    let (cluster, leader, _) = Cluster::start(Default::default()).await;
+    let server = IssuerServer::start();
+    add_publisher(&leader.client, create_publisher_body(&server.get_issuer())).await;
+    let unix_seconds = frostproof_node::get_unix_ms() / 1000 + 3600;
+    let token = (server.get_issuer()).create_token_at(&get_audience(&cluster, None), unix_seconds);
+    let detail = (submit_with(&leader.client, &token).await).expect_problem(503, "unavailable");
+    assert!(detail.contains("becomes valid"), "{detail}");
+}
+
+#[tokio::test]
+async fn id_token_that_expires_during_the_upload_stores_nothing() {
+    let (cluster, leader, _) = Cluster::start(Default::default()).await;
+    let server = IssuerServer::start();
+    let mut issuer = server.get_issuer();
+    add_publisher(&leader.client, create_publisher_body(&issuer)).await;
+    let audience = get_audience(&cluster, None);
+    (submit_with(&leader.client, &issuer.create_token(&audience)).await).expect_status(202);
+    issuer.lifetime_seconds = 2;
+    let client = leader.client.with_token(&issuer.create_token(&audience));
+    let probe_client = client.clone();
+    let send_after_expiry = async move {
+        while probe_client.get("/v1/requests").await.status != 401 {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+        std::io::Result::Ok(create_dsse_body("late").to_string())
+    };
+    let body = reqwest::Body::wrap_stream(futures::stream::once(send_after_expiry));
+    let reply = Reply::fetch(client.build_call(Method::POST, SUBMISSION_PATH).body(body)).await;
+    reply.expect_problem(401, "id_token_expired");
+    assert_eq!(cluster.reader.get_totals().accepted_count, 1);
+}

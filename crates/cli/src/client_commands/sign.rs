@@ -269,6 +269,11 @@ impl Arguments {
 
     /// A mistaken `--signature` must not replace the signed file, the predicate or any other data.
     fn check_replacement(&self, signature_path: &Path, signed_path: &Path) -> Result<()> {
+        ensure!(
+            !signature_path.is_symlink(),
+            "--signature would replace the symbolic link {}: expected a file's path",
+            signature_path.display()
+        );
         let Ok(resolved_path) = signature_path.canonicalize() else {
             return Ok(());
         };

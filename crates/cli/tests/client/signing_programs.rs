@@ -46,6 +46,21 @@ grep -q 'BEGIN PGP SIGNATURE' document.asc"
 }
 
 #[test]
+fn output_path_that_is_a_link_is_not_replaced() {
+    let harness = Harness::start_with_formats(&[Format::Openpgp]);
+    let mut shell = start_shell(&harness);
+    shell.run(&format!(
+        "ln -s /proc/self/fd/1 link
+{GPG} --armor -bo link document > document.asc
+test -L link
+frostproof verify --public-key group-0.pub --format openpgp document"
+    ));
+    let sign = "frostproof sign --group group-0 --format openpgp --signature link document";
+    shell.assert_failure(sign, "would replace the symbolic link");
+    shell.run("test -L link");
+}
+
+#[test]
 fn signing_programs_request_nothing_for_another_key_or_bad_input() {
     let harness = Harness::start_with_formats(&[Format::Sshsig]);
     let mut shell = start_shell(&harness);

@@ -8,7 +8,7 @@ mod ssh_keygen;
 use std::{
     env::{self, VarError},
     ffi::OsString,
-    fs::File,
+    fs::{self, File},
     io::{self, Read, Write},
     path::Path,
     time::Duration,
@@ -107,7 +107,13 @@ fn open_input(path: &Path) -> io::Result<Box<dyn Read + Send>> {
 
 fn write_output(path: &Path, bytes: &[u8]) -> Result<()> {
     if !is_standard_stream(path) {
-        return Ok(write_signature_file(path, bytes)?);
+        // A rename would replace a pipe, a device or a link such as /dev/stdout.
+        return match fs::symlink_metadata(path).is_ok_and(|metadata| !metadata.is_file()) {
+            true => {
+                fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
+            }
+            false => Ok(write_signature_file(path, bytes)?),
+        };
     }
     let mut output = io::stdout();
     (output.write_all(bytes).and_then(|()| output.flush()))
