@@ -599,6 +599,10 @@ async fn is_former_peer_refusing(deployment: &mut Deployment, fork_indexes: &[us
     deployment.publish_peers(&indexes, &indexes);
     let cluster = &mut deployment.cluster;
     cluster.start_node(1).await;
+    // Unless it has voters that its cluster never had, the fork knows that it is one.
+    if fork_indexes == [0] {
+        assert_fork_stops(cluster, 0).await;
+    }
     let is_refused = |gate: &GateState| has_mismatch(gate, "different histories");
     let has_passed = |gate: &GateState| gate.is_open() || *gate == GateState::WaitingForLeader;
     cluster
