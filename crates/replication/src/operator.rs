@@ -7,7 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use frostproof_transport::TcpConnector;
-use tokio::sync::{mpsc, watch};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::ReplicaSettings;
 use crate::error::CallError;
@@ -26,7 +27,9 @@ impl From<CallError> for OperatorError {
     }
 }
 
-pub struct OperatorClient(PeerConnection);
+/// The link has a thread of its own, so a caller that blocks on a file cannot delay its heartbeats. That
+/// thread ends when the sender is dropped.
+pub struct OperatorClient(PeerConnection, #[expect(dead_code)] oneshot::Sender<()>);
 
 impl OperatorClient {
     /// Connects to the replica that listens on `listen` with `signing_key`.
@@ -40,7 +43,11 @@ impl OperatorClient {
             Arc::new(TcpConnector),
         );
         let (key, address) = (signing_key.verifying_key().to_bytes(), listen.to_string());
-        let connection = dialer.connect(&address, key, watch::channel(vec![address.clone()]).1);
+        let (runtime, stop_sender) = start_link_thread().await?;
+        let connection = {
+            let _context = runtime.enter();
+            dialer.connect(&address, key, watch::channel(vec![address.clone()]).1)
+        };
         connection
             .wait_for_link(dialer.options.handshake_timeout)
             .await;
@@ -49,7 +56,7 @@ impl OperatorClient {
                 "no gateway with this key answers on {listen}"
             )));
         }
-        Ok(Self(connection))
+        Ok(Self(connection, stop_sender))
     }
 
     /// Returns once `command` is committed.
@@ -116,4 +123,18 @@ impl OperatorClient {
     async fn send_request(&self, request: OperatorRequest) -> Result<(), OperatorError> {
         Ok(self.0.call(Request::Operator(request)).await.map(drop)?)
     }
+}
+
+/// Returns the thread's runtime, which runs until the sender is dropped.
+async fn start_link_thread() -> Result<(Handle, oneshot::Sender<()>), CallError> {
+    let ((handle_sender, handle), (stop_sender, stop)) = (oneshot::channel(), oneshot::channel());
+    let run_link = move || match Builder::new_current_thread().enable_all().build() {
+        Ok(runtime) => {
+            drop(handle_sender.send(Ok(runtime.handle().clone())));
+            let _ = runtime.block_on(stop);
+        }
+        Err(error) => drop(handle_sender.send(Err(error))),
+    };
+    (std::thread::Builder::new().name("operator-link".to_owned())).spawn(run_link)?;
+    Ok((handle.await.map_err(CallError::from_failure)??, stop_sender))
 }

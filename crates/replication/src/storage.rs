@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -132,7 +133,11 @@ impl Drop for DirectoryLock {
 fn lock_directory(data_dir: &Path) -> Result<DirectoryLock, Error> {
     let describe =
         |error: io::Error| Error::Io(format!("data_dir {}: {error}", data_dir.display()));
-    fs::create_dir_all(data_dir).map_err(describe)?;
+    (fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(data_dir))
+    .map_err(describe)?;
     let file = File::create(data_dir.join(LOCK_FILE_NAME)).map_err(describe)?;
     match file.try_lock() {
         Ok(()) => Ok(DirectoryLock(file)),

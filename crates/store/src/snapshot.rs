@@ -4,7 +4,10 @@
 
 use std::{
     io::{self, BufReader, BufWriter, Read, Write},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,6 +21,7 @@ use crate::{
     completeness::EntryCounter,
     keys::{Key, MAX_KEY_BYTES, Table, get_state_range},
     segments::{SegmentRecord, SegmentStore, parts::Part},
+    transaction::Transaction,
 };
 
 /// The tag of each command version, since that decides which tables and records can occur.
@@ -44,17 +48,39 @@ pub struct IncomingSnapshot {
     /// By ascending number.
     records: Vec<SegmentRecord>,
     incarnation_id: Option<u128>,
+    first_number: Arc<AtomicU64>,
 }
 
 impl IncomingSnapshot {
+    /// No command may be applied during the call.
     pub(crate) fn new(backend: &DiskBackend) -> io::Result<Self> {
+        remove_expired_parts(backend)?;
         Ok(Self {
             generation: backend.create_generation()?,
             segments: backend.get_segments().cloned(),
             records: Vec::new(),
             incarnation_id: None,
+            first_number: backend.first_incoming_number.clone(),
         })
     }
+}
+
+/// Removes the segments that an unfinished transfer has brought, and that retention has deleted since.
+/// They could keep a snapshot from ever fitting, and the maintenance waits for its installation.
+fn remove_expired_parts(backend: &DiskBackend) -> io::Result<()> {
+    let end_number = backend.first_incoming_number.swap(0, Ordering::Relaxed);
+    let Some(segments) = backend.get_segments().filter(|_| end_number > 0) else {
+        return Ok(());
+    };
+    let state = Transaction::new(backend).read_segment_state()?;
+    let expired_numbers = state.map_or(0, |state| state.closed_numbers.end)..end_number;
+    for file in segments.directory.scan_files()? {
+        let (name, kind) = file?;
+        if expired_numbers.contains(&name.number) {
+            segments.directory.remove_file(name, kind)?;
+        }
+    }
+    Ok(())
 }
 
 impl SnapshotSink for IncomingSnapshot {
@@ -73,6 +99,11 @@ impl SnapshotSink for IncomingSnapshot {
     }
 
     fn list_missing_parts(&self) -> io::Result<Vec<MissingPart>> {
+        let first_number = self
+            .records
+            .first()
+            .map_or(u64::MAX, |record| record.number);
+        self.first_number.store(first_number, Ordering::Relaxed);
         (self.segments.as_ref()).map_or(Ok(Vec::new()), |segments| {
             segments.list_missing_parts(&self.records, self.incarnation_id)
         })

@@ -1,9 +1,9 @@
 //! Restores a backup, or the directory of a stopped gateway, as a new cluster.
 
 use std::{
-    fs::{self, File},
+    fs::{self, File, TryLockError},
     io,
-    os::unix::fs::MetadataExt,
+    os::unix::fs::{DirBuilderExt, MetadataExt},
     path::Path,
     sync::Arc,
 };
@@ -77,6 +77,7 @@ pub async fn restore_source(
     let [state_directory, log_directory] = names.map(|name| staging.get_path().join(name));
     replica_config.data_dir = log_directory;
     let store = if source.is_dir() {
+        let _source_lock = lock_source_directory(source)?;
         for name in names {
             if name == LOG_DIRECTORY_NAME && !source.join(name).try_exists()? {
                 continue;
@@ -264,9 +265,20 @@ fn check_user(caller_uid: u32, owner_uid: u32) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// A running gateway would change the files during their copy, and go on to acknowledge requests.
+fn lock_source_directory(source: &Path) -> anyhow::Result<File> {
+    let directory = File::open(source)?;
+    match directory.try_lock_shared() {
+        Err(TryLockError::WouldBlock) => {
+            bail!("its gateway is running: stop it, or use `frostproof gateway backup`")
+        }
+        result => Ok(result.map(|()| directory)?),
+    }
+}
+
 /// The copy is durable on return.
 fn copy_directory(source: &Path, target: &Path) -> io::Result<()> {
-    fs::create_dir(target)?;
+    fs::DirBuilder::new().mode(0o700).create(target)?;
     for entry in fs::read_dir(source)? {
         let entry = entry?;
         let copy_path = target.join(entry.file_name());

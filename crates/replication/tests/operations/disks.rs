@@ -192,6 +192,17 @@ async fn leader_knows_for_how_long_a_follower_streams_a_snapshot() {
 }
 
 #[tokio::test]
+async fn link_of_an_operator_outlasts_a_blocking_read_of_a_slow_disk() {
+    let cluster = Cluster::launch(1).await;
+    let config = &cluster.configs[0];
+    let operator = OperatorClient::connect(&config.signing_key, config.listen).await;
+    let (operator, key) = (operator.unwrap(), bytes::Bytes::from_static(b"key"));
+    // The replica closes a link that is silent for 3 s.
+    std::thread::sleep(Duration::from_secs(4));
+    assert_eq!(operator.read_value(key.clone()).await.unwrap(), Some(key));
+}
+
+#[tokio::test]
 async fn transfer_that_outlasts_the_log_limit_needs_no_second_snapshot() {
     let mut cluster = start_compacted_cluster(3).await;
     let (leader, followers) = cluster.wait_for_leader().await;

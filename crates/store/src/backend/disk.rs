@@ -31,6 +31,8 @@ pub struct DiskBackend {
     next_number: AtomicU64,
     damage: DamageReporter,
     pub(crate) reserve: DiskReserve,
+    /// The last snapshot that was received has no segment below this number.
+    pub(crate) first_incoming_number: Arc<AtomicU64>,
     /// Shared by all generations, so a snapshot brings only the missing ones.
     segments: Option<Arc<SegmentStore>>,
 }
@@ -88,6 +90,7 @@ impl DiskBackend {
             current: RwLock::new(Arc::new(generation)),
             damage,
             reserve,
+            first_incoming_number: Arc::default(),
             segments: None,
         })
     }

@@ -5,6 +5,7 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
+    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -72,7 +73,7 @@ impl Generation {
         damage: &DamageReporter,
         reserve: &DiskReserve,
     ) -> io::Result<Self> {
-        fs::create_dir_all(directory)?;
+        (fs::DirBuilder::new().recursive(true).mode(0o700)).create(directory)?;
         let current = read_current(directory)?;
         let tail_path = directory.join(JOURNAL_TAIL_FILE_NAME);
         let generation = match find_current_generation(directory, current)? {

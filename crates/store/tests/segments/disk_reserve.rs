@@ -31,3 +31,38 @@ fn full_store_applies_commands_and_imports_no_file() {
     assert_eq!(result.unwrap_err().kind(), io::ErrorKind::StorageFull);
     assert!(!path.exists());
 }
+
+#[test]
+fn unfinished_transfer_keeps_no_segment_that_retention_has_deleted() {
+    let (directory, mut target) = Workload::with_segments(55).create_store(None);
+    let mut workload = Workload::with_segments(170);
+    let (_source_directory, mut source) = workload.create_store(None);
+    let list_numbers = || {
+        let parse_number = |path: &std::path::PathBuf| {
+            let name = path.file_stem().unwrap().to_str().unwrap();
+            name.parse::<SegmentName>().unwrap().number
+        };
+        Vec::from_iter(
+            list_files(&directory.path().join("segments"), "data")
+                .iter()
+                .map(parse_number),
+        )
+    };
+    // The target has recorded the first segment. This waits for the files of its two closed ones.
+    drop(target);
+    target = Store::open(directory.path()).unwrap();
+    assert_eq!(transfer_snapshot(&mut source, &mut target, 3), 5);
+    assert_eq!(list_numbers(), [0, 1, 2, 3, 4, 5]);
+
+    workload.pending.push(workload.requests[0].clone());
+    workload.finish_request();
+    workload.prune_requests(1 + 5 * 16);
+    workload.catch_up(&mut source, 10, INCARNATION);
+    assert_eq!(list_records(&mut source)[0].get_name().number, 5);
+    for _ in 0..2 {
+        transfer_snapshot(&mut source, &mut target, 0);
+    }
+    assert_eq!(list_numbers(), [0, 1, 2, 5]);
+    transfer_snapshot(&mut source, &mut target, usize::MAX);
+    workload.compare_with(&target).unwrap();
+}

@@ -1,6 +1,6 @@
 //! `gateway backup`, `gateway restore` and `gateway recover-token`.
 
-use std::{fs, time::Duration};
+use std::{fs, os::unix::fs::MetadataExt, time::Duration};
 
 use frostproof::cluster::NodeRole;
 use frostproof_client::{Client, ClientOptions, Error, TokenScope};
@@ -174,6 +174,40 @@ async fn backup_names_each_earlier_one_that_a_restore_would_refuse() -> anyhow::
         fs::remove_file(&backup.path)?;
     }
     assert!(add_backup().await?.damaged_backups.is_empty() && !data_path.exists());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_refuses_a_running_gateway_and_hides_its_copy_from_other_users()
+-> anyhow::Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let mut config = load_config(&cluster, GATEWAYS[0]);
+    let source = std::mem::replace(
+        &mut config.data_dir,
+        cluster.cluster.directory.join("restored"),
+    );
+    let error = restore_backup(&config, &source).await.err().unwrap();
+    assert!(
+        error.to_string().contains("its gateway is running"),
+        "{error:#}"
+    );
+
+    for name in GATEWAYS {
+        cluster.kill_node(name)?;
+    }
+    restore_backup(&config, &source).await?;
+    // The operator may have created `data_dir` with any mode.
+    for path in [&source, &config.data_dir]
+        .map(|path| ["state", "log"].map(|name| path.join(name)))
+        .concat()
+    {
+        assert_eq!(
+            fs::metadata(&path)?.mode() & 0o777,
+            0o700,
+            "{}",
+            path.display()
+        );
+    }
     Ok(())
 }
 
