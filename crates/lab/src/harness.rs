@@ -156,6 +156,15 @@ impl Harness {
         Ok(harness)
     }
 
+    /// Replaces the admin token in `cluster`, `client` and `cluster.json`, until a node's start rewrites that file.
+    pub fn set_admin_token(&mut self, token: String) -> Result<()> {
+        let mut stored = Cluster::load(&self.cluster.directory)?;
+        stored.token.clone_from(&token);
+        self.cluster.token = token;
+        self.client = create_client(&self.cluster)?;
+        stored.save()
+    }
+
     /// Waits for every running node, and fails if one has exited by itself.
     pub async fn wait_until_ready(&self) -> Result<()> {
         // The supervisor's wait blocks, so it only gives the verdict, with the log of a failed node.

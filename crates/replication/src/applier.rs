@@ -117,6 +117,7 @@ trait DynStateMachine: Send {
     fn store_history(&mut self, history: &History) -> io::Result<()>;
     fn is_witness_needed(&self, command: &[u8]) -> bool;
     fn build_loss_command(&self) -> Option<Bytes>;
+    fn is_loss_acceptable(&self) -> bool;
     fn create_view(&mut self) -> io::Result<Box<dyn SnapshotSource>>;
     fn create_sink(&mut self) -> io::Result<Box<dyn SnapshotSink>>;
     fn replace_state(&mut self, sink: Box<dyn Any>) -> io::Result<()>;
@@ -165,6 +166,10 @@ impl<S: StateMachine> DynStateMachine for S {
 
     fn build_loss_command(&self) -> Option<Bytes> {
         S::create_loss_command()
+    }
+
+    fn is_loss_acceptable(&self) -> bool {
+        self.can_accept_loss()
     }
 
     fn create_view(&mut self) -> io::Result<Box<dyn SnapshotSource>> {
@@ -245,6 +250,11 @@ impl Applier {
 
     pub fn can_store_history(&self) -> bool {
         self.0.can_store_history.load(Ordering::Relaxed)
+    }
+
+    pub async fn can_accept_loss(&self) -> io::Result<bool> {
+        let applier = self.clone();
+        run_blocking(move || Ok(applier.0.machine.lock().is_loss_acceptable())).await
     }
 
     /// Returns the age of the running call of [`StateMachine::apply`], or zero.

@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::ReplicaSettings;
 use crate::error::CallError;
+use crate::gate::{LOSS_VERSION, UNSUPPORTED_LOSS_CAUSE};
 use crate::history::HISTORY_VERSION;
 use crate::rpc::{OperatorRequest, PeerConnection, PeerDialer, Request, Response};
 use crate::snapshot_parts::read_value;
@@ -70,6 +71,11 @@ impl OperatorClient {
         names: Vec<String>,
         accepts_data_loss: bool,
     ) -> Result<(), OperatorError> {
+        if accepts_data_loss && self.0.get_feature_version() < LOSS_VERSION {
+            return Err(OperatorError(format!(
+                "the running gateway is of an earlier release: {UNSUPPORTED_LOSS_CAUSE}"
+            )));
+        }
         self.send_request(OperatorRequest::DeclareLost {
             names,
             accepts_data_loss,

@@ -30,7 +30,7 @@ pub(crate) struct Prober {
     pub peers: Arc<PeerTable>,
     pub headers: Arc<HeaderExchange>,
     pub marker: Arc<Marker>,
-    raft: Arc<OnceLock<Raft>>,
+    pub raft: Arc<OnceLock<Raft>>,
     cluster_id: [u8; 32],
     /// With `configured_count`, the position in the list of a cluster whose log has no keys yet.
     configured_index: u32,

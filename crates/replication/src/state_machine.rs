@@ -67,6 +67,11 @@ pub trait StateMachine: Send + 'static {
         None
     }
 
+    /// Returns whether that command has its whole effect in this state, and so in every later one.
+    fn can_accept_loss(&self) -> bool {
+        true
+    }
+
     /// Called once. The default is for a state that repairs nothing, and whose snapshots have no parts.
     fn create_value_store(&self) -> Option<Arc<dyn ValueStore>> {
         None

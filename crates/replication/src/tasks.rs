@@ -146,6 +146,8 @@ async fn run_raft(node: &Node) -> Result<(), Error> {
     );
     let raft = raft.await.map_err(Error::from_fatal)?;
     let raft = node.raft.get_or_init(|| raft);
+    // A declaration may have arrived after the gate's last sweep.
+    (node.gate.declarations.raise_vote().await).map_err(Error::from_fatal)?;
     node.status.set_gate_state(GateState::WaitingForLeader);
     let open_gate = async {
         while node.barriers.wait_for_barrier().await.is_err() {

@@ -142,6 +142,7 @@ impl Applier<'_> {
                 return self.apply_in_edition(digest, *command);
             }
             Command::RefusePending { unix_ms } => self.refuse_pending_requests(unix_ms)?,
+            Command::AcceptLoss { unix_ms } => self.accept_loss(unix_ms)?,
             Command::WithJob { job, command } => {
                 self.save_job(job)?;
                 return self.apply(*command);
@@ -273,7 +274,7 @@ impl Applier<'_> {
         Ok(true)
     }
 
-    fn refuse_pending_requests(&mut self, unix_ms: u64) -> io::Result<bool> {
+    pub(crate) fn refuse_pending_requests(&mut self, unix_ms: u64) -> io::Result<bool> {
         if self.command_version < 4 {
             return Ok(false);
         }

@@ -154,7 +154,7 @@ pub enum Command {
     },
     /// Refuses each pending request as `restored`, since a lost entry may have cancelled it. No
     /// outcome is dated before its request's acceptance. Ignored below version 4. It is not
-    /// idempotent, so it is never proposed: a restore and the start of an incarnation apply it.
+    /// idempotent, so it was never proposed: release 0.4.0 applied it where later ones apply `AcceptLoss`.
     RefusePending {
         unix_ms: u64,
     },
@@ -182,6 +182,11 @@ pub enum Command {
     UnlessExpired {
         expiry: CommandExpiry,
         command: Box<Command>,
+    },
+    /// Like `RefusePending`, and from version 5 also revokes every token and publisher, and keeps requests
+    /// forever. `None` stands for the time of the last tick. It is never proposed either.
+    AcceptLoss {
+        unix_ms: Option<u64>,
     },
 }
 

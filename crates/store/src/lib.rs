@@ -12,6 +12,7 @@
 //! - `segments` are the immutable files of finished requests, which `term_index` indexes.
 //! - `snapshot` and `backup` copy the state, and `retention` deletes old requests.
 
+mod accepted_loss;
 mod activity;
 mod apply;
 mod backend;

@@ -117,7 +117,7 @@ impl Tombstone {
 }
 
 impl Applier<'_> {
-    fn read_retention_policy(&self) -> io::Result<RetentionPolicy> {
+    pub(crate) fn read_retention_policy(&self) -> io::Result<RetentionPolicy> {
         let key = Table::RetentionPolicy.get_prefix();
         Ok(self.transaction.read(&key)?.unwrap_or_default())
     }

@@ -8,6 +8,7 @@ use frostproof_replication::{AppliedPosition, StateMachine, ValueStore};
 use crate::{
     Archive, COMMAND_VERSION, Command, DiskBackend, IncomingSnapshot, MemoryBackend, Response,
     Scrubber, Snapshot, StoreReader,
+    accepted_loss::LOSS_COMMAND_VERSION,
     apply::Applier,
     backend::{Backend, Generation, create_corruption_error},
     checkpoint::{Checkpoint, read_checkpoint},
@@ -328,7 +329,11 @@ impl StateMachine for Store<DiskBackend> {
 
     /// The replicas share no clock at that entry.
     fn create_loss_command() -> Option<Bytes> {
-        Some(Command::RefusePending { unix_ms: 0 }.encode())
+        Some(Command::AcceptLoss { unix_ms: None }.encode())
+    }
+
+    fn can_accept_loss(&self) -> bool {
+        self.reader.get_command_version() >= LOSS_COMMAND_VERSION
     }
 
     fn create_value_store(&self) -> Option<Arc<dyn ValueStore>> {

@@ -18,14 +18,15 @@ A lost gateway can return only with an empty data directory. Until it does, or l
 without a leader needs a new declaration.";
 
 const LOSS_NOTICE: &str = "\
-Once all gateways are upgraded from 0.3.0, this also refuses the pending requests with the code `restored`,
-unless the remaining gateways already have a leader.
-Revocations may be lost: check `frostproof tokens list`, and revoke those tokens again.";
+Requests that were pending are refused with the code `restored`. Any of them may have been cancelled later.
+All tokens and trusted publishers are revoked. Once a gateway is ready, `frostproof gateway recover-token` prints an admin token.
+No request is deleted until you set a period again with `frostproof retention`.";
 
 const RESTORE_NOTICE: &str = "\
 Lost: every later request and outcome. A pipeline that repeats one gets a second, different signature.
 Requests that were pending are refused with the code `restored`. Any of them may have been cancelled later.
 Later exclusions and bans are lost until a signer that holds their bundles connects.
+No request is deleted until you set a period again with `frostproof retention`.
 All tokens are revoked. Store this admin token: it is shown only once.
 Now start all gateways, the others with empty data directories. A disk of the old cluster is refused.";
 
@@ -91,7 +92,7 @@ pub enum GatewayCommand {
         /// The lost gateways, as the manifest names them
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
-        /// Continue although a remaining disk was found empty, damaged or rolled back, and refuse the pending requests
+        /// Continue although a remaining disk was found empty, damaged or rolled back; refuses the pending requests and revokes all tokens
         #[arg(long)]
         accept_data_loss: bool,
     },

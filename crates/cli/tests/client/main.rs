@@ -5,6 +5,7 @@ mod attestations;
 mod audit;
 mod cancellation;
 mod connections;
+mod delayed_calls;
 mod events;
 mod evidence;
 mod existing_signatures;

@@ -143,24 +143,19 @@ pub async fn restore_source(
                 edition_result = Err(error);
                 None
             });
-        let revocations = (reader.list_tokens().into_iter()).map(|token| Command::ArchiveToken {
-            token_hash: token.token_hash,
-            unix_ms: get_unix_ms(),
-        });
         [
             Command::RaiseCommandVersion(COMMAND_VERSION),
+            Command::AcceptLoss {
+                unix_ms: Some(get_unix_ms()),
+            },
             create_admin_token_command(&admin_token),
         ]
         .into_iter()
-        .chain(revocations)
         .chain(
             edition_commands
                 .into_iter()
                 .flat_map(EditionCommands::into_sequence),
         )
-        .chain([Command::RefusePending {
-            unix_ms: get_unix_ms(),
-        }])
         .map(|command| command.encode())
         .collect()
     };

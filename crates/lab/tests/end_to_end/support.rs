@@ -1,7 +1,7 @@
 use std::{
     cell::Cell,
     ffi::OsStr,
-    ops::Deref,
+    ops::{Deref, DerefMut},
     path::{Path, PathBuf},
     process::Command,
     sync::{Condvar, Mutex},
@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use frostproof_client::{SignRequest, Statement};
-use frostproof_gateway::{Config, declare_lost};
+use frostproof_gateway::{Config, declare_lost, recover_admin_token};
 use frostproof_lab::{
     directory::{NodeSettings, Placement, RECORDS_DIRECTORY_NAME, Topology, create_cluster},
     harness::{Harness, StartOptions, WAIT_TIMEOUT, wait_until},
@@ -48,7 +48,7 @@ pub fn create_request(group: &str, payload: &str) -> SignRequest {
 }
 
 /// Starts the three stopped gateways, whose disks were rolled back, and has them accept the loss.
-pub async fn accept_rollback(harness: &Harness) -> Result<()> {
+pub async fn accept_rollback(harness: &mut Harness) -> Result<()> {
     harness.wipe_node("gateway-2")?;
     for name in ["gateway-0", "gateway-1"] {
         harness.restart_node(name)?;
@@ -61,7 +61,16 @@ pub async fn accept_rollback(harness: &Harness) -> Result<()> {
     };
     wait_until("gateway-0 accepts the declaration", declare).await?;
     harness.restart_node("gateway-2")?;
-    harness.wait_until_ready().await
+    recover_harness_token(harness).await
+}
+
+/// An accepted loss revokes the harness's admin token. `gateway-0` must be running.
+pub async fn recover_harness_token(harness: &mut Harness) -> Result<()> {
+    harness.wait_until_ready().await?;
+    let config = Config::load(&harness.cluster.get_node("gateway-0")?.config)?;
+    let recover_token = async || Ok(recover_admin_token(&config).await.ok());
+    let token = wait_until("gateway-0 issues an admin token", recover_token).await?;
+    harness.set_admin_token(token)
 }
 
 /// A cluster has 20 processes. With one test for each core, a process can wait seconds for the CPU.
@@ -113,6 +122,12 @@ impl Deref for TestCluster {
 
     fn deref(&self) -> &Harness {
         &self.harness
+    }
+}
+
+impl DerefMut for TestCluster {
+    fn deref_mut(&mut self) -> &mut Harness {
+        &mut self.harness
     }
 }
 

@@ -6,18 +6,24 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use openraft::raft::VoteRequest;
 use parking_lot::Mutex;
 
 use super::sweep::{Sweep, SweepError};
 use crate::Error;
 use crate::error::CallError;
 use crate::gate_record::{Fence, Fences};
-use crate::history::{HISTORY_VERSION, compute_incarnation_term};
-use crate::membership::PublicKey;
+use crate::history::compute_incarnation_term;
+use crate::leader_router::LEADER_RETRY_DELAY;
+use crate::membership::{NODE_ID_LIMIT, PublicKey};
 use crate::probe::Prober;
 use crate::rpc::Request;
-use crate::types::Ballot;
+use crate::types::{Ballot, LogId, TypeConfig, Vote};
 use crate::witnesses::Witnesses;
+
+/// The feature version of [`Request::CheckLossSupport`].
+pub(crate) const LOSS_VERSION: u32 = 5;
+pub(crate) const UNSUPPORTED_LOSS_CAUSE: &str = "--accept-data-loss needs a cluster that has completed its upgrade to this release, since it could not otherwise refuse the pending requests and revoke the tokens; restore the cluster from a remaining data directory with `frostproof gateway restore`";
 
 impl From<SweepError> for CallError {
     fn from(error: SweepError) -> Self {
@@ -49,30 +55,86 @@ impl Declarations {
         }
     }
 
-    /// Returns the ballot that G3 has to reach. The replicas in Raft need one from the gate for a
-    /// majority, so each later leader is of the new incarnation.
+    /// Returns the ballot that G3 has to reach.
     pub(super) fn get_min_ballot(&self) -> Option<Ballot> {
         let term = self.min_term.load(Ordering::Relaxed);
         (term > 0).then_some(Ballot { term, node_id: 0 })
     }
 
-    pub fn start_incarnation(&self, term: u64) {
+    /// On return, this replica helps no leader of an earlier incarnation.
+    pub async fn start_incarnation(&self, term: u64) -> Result<(), CallError> {
         self.min_term.fetch_max(term, Ordering::Relaxed);
+        self.raise_vote().await
+    }
+
+    /// Does for a replica that has passed the gate what G3 does for the others. A leader steps down.
+    pub async fn raise_vote(&self) -> Result<(), CallError> {
+        let (Some(raft), Some(min_ballot)) = (self.prober.raft.get(), self.get_min_ballot()) else {
+            return Ok(());
+        };
+        // No replica has this node id. A leader that voted for its own would not step down.
+        let ballot = Ballot {
+            node_id: NODE_ID_LIMIT - 1,
+            ..min_ballot
+        };
+        loop {
+            let own_vote = self.prober.storage.log.lock_index().metadata.vote;
+            if own_vote.is_some_and(|vote| vote.ballot >= min_ballot) {
+                return Ok(());
+            }
+            let vote = Vote {
+                ballot,
+                is_committed: false,
+            };
+            // Raft grants it unless an election has changed `own_vote`, which lifts the leader's lease.
+            let request = VoteRequest::<TypeConfig> {
+                vote: vote.into(),
+                last_log_id: Some(LogId { ballot, index: 0 }.into()),
+                leadership_transfer_from: own_vote.map(Into::into),
+            };
+            if !(raft.vote(request).await.map_err(CallError::from_failure)?).vote_granted {
+                tokio::time::sleep(LEADER_RETRY_DELAY).await;
+            }
+        }
+    }
+
+    pub async fn check_own_loss_support(&self) -> Result<(), CallError> {
+        match self.prober.storage.applier.can_accept_loss().await? {
+            true => Ok(()),
+            false => Err(CallError::Rejected(UNSUPPORTED_LOSS_CAUSE.to_owned())),
+        }
+    }
+
+    /// One remaining state suffices, since the next leader's log contains all that it has applied.
+    async fn check_loss_support(&self, sweep: &Sweep) -> Result<(), CallError> {
+        let mut result = self.check_own_loss_support().await;
+        for (client, _) in &sweep.peers {
+            if client.get_feature_version() < LOSS_VERSION {
+                let cause = format!("{} runs an earlier release", client.name);
+                return Err(CallError::Rejected(format!(
+                    "{cause}: {UNSUPPORTED_LOSS_CAUSE}"
+                )));
+            }
+            if result.is_err() {
+                result = client.call(Request::CheckLossSupport).await.map(drop);
+            }
+        }
+        result
     }
 
     /// Ends the effect of all earlier checkpoints, and keeps the lost log's ballots from being reused.
+    /// Every replica applies the loss command with the next leader's first entry.
     async fn accept_loss(&self, sweep: &Sweep) -> Result<(), CallError> {
+        self.check_loss_support(sweep).await?;
         let reported_incarnation = (self.witnesses.as_ref())
             .map_or(Ok(0), |witnesses| witnesses.get_reported_incarnation())
             .map_err(CallError::Rejected)?;
         let highest_term = sweep.find_highest_ballot().map_or(0, |ballot| ballot.term);
         let term = compute_incarnation_term(highest_term, reported_incarnation)
             .map_err(CallError::Rejected)?;
-        self.start_incarnation(term);
+        self.start_incarnation(term).await?;
         for (client, _) in &sweep.peers {
-            if client.get_feature_version() >= HISTORY_VERSION {
-                client.call(Request::StartIncarnation(term)).await?;
-            }
+            client.call(Request::StartIncarnation(term)).await?;
         }
         Ok(())
     }
@@ -147,7 +209,7 @@ impl Declarations {
             .find(|(_, key, probe)| probe.record.is_incomplete && membership.has_voter(key));
         if let Some((name, ..)) = incomplete.filter(|_| !accepts_data_loss) {
             return reject(format!(
-                "the disk of {name} was found empty or damaged, so acknowledged requests, cancellations and token revocations may exist only on the lost machine; repeat with --accept-data-loss to continue without them and refuse the pending requests, and then repeat recent revocations"
+                "the disk of {name} was found empty or damaged, so acknowledged requests, cancellations and token revocations may exist only on the lost machine; repeat with --accept-data-loss to continue without them, which refuses the pending requests and revokes all tokens and trusted publishers"
             ));
         }
 

@@ -34,7 +34,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use self::cold_start::ColdStart;
-pub(crate) use self::declaration::Declarations;
+pub(crate) use self::declaration::{Declarations, LOSS_VERSION, UNSUPPORTED_LOSS_CAUSE};
 pub(crate) use self::history::compare_with_peer;
 pub(crate) use self::legacy_history::{Comparison, hash_entries};
 pub(crate) use self::lineage::StartReport;

@@ -72,6 +72,7 @@ fn needs_same_incarnation(request: &Request) -> bool {
             | Request::DetailedProbe(_)
             | Request::AcceptDeclaration(_)
             | Request::StartIncarnation(_)
+            | Request::CheckLossSupport
             | Request::GetHistories
             | Request::ReportStart(_)
             | Request::GetRevocations

@@ -123,6 +123,9 @@ pub(crate) enum Request {
     ReportStart(Box<StartReport>),
     /// A notification, from feature version 5. The sender repeats it while it streams a snapshot.
     AnnounceSnapshot,
+    /// Feature version 5. Answered by `Done` if `StateMachine::can_accept_loss` returns true, also while
+    /// the boot gate is closed.
+    CheckLossSupport,
 }
 
 /// Unverified.

@@ -177,6 +177,10 @@ impl RequestServer {
             Request::GetRevocations => {
                 Ok(Response::Revocations(revocation::build_report(&self.peers)))
             }
+            Request::CheckLossSupport => {
+                let check = Box::pin(self.declarations.check_own_loss_support());
+                check.await.map(|()| Response::Done)
+            }
             Request::GetHeaders => Ok(Response::Headers(self.headers.list_headers())),
             Request::Headers(headers) => {
                 self.headers.receive_headers(headers).await;
@@ -198,8 +202,8 @@ impl RequestServer {
                 Ok(Response::Done)
             }
             Request::StartIncarnation(term) => {
-                self.declarations.start_incarnation(term);
-                Ok(Response::Done)
+                let start = Box::pin(self.declarations.start_incarnation(term));
+                start.await.map(|()| Response::Done)
             }
             Request::Fetch {
                 first_index,

@@ -4,7 +4,7 @@ use frostproof_replication::{Error, GateState, OperatorClient, has_complete_log}
 
 use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::foreign_peers::launch_with_spare_machine;
-use crate::support::{get_node_directory, get_node_name};
+use crate::support::{LOSS_COMMAND_ID, get_node_directory, get_node_name};
 
 async fn declare_lost(
     cluster: &Cluster,
@@ -175,6 +175,28 @@ async fn declaration_needs_a_dead_peer_a_majority_and_complete_disks() {
     cluster.assert_nothing_lost().await;
 }
 
+fn has_applied_loss(cluster: &Cluster, index: usize) -> bool {
+    let state = cluster.get_machine(index).state.lock();
+    state.get_sequence_numbers().contains_key(&LOSS_COMMAND_ID)
+}
+
+#[tokio::test]
+async fn loss_is_applied_although_the_remaining_replicas_have_a_leader() {
+    for is_declared_at_leader in [false, true] {
+        let mut cluster = Cluster::launch(3).await;
+        let (leader, followers) = cluster.wait_for_leader().await;
+        cluster.crash_node(followers[1]).await;
+        cluster.commit_commands(leader, 10, 100).await;
+        let index = [followers[0], leader][usize::from(is_declared_at_leader)];
+        expect_declaration(&cluster, index, &followers[1..], true, Ok(())).await;
+        for index in [leader, followers[0]] {
+            cluster.commit_commands(index, 1, 100).await;
+        }
+        cluster.assert_nothing_lost().await;
+        assert!(has_applied_loss(&cluster, leader) && has_applied_loss(&cluster, followers[0]));
+    }
+}
+
 #[tokio::test]
 async fn disk_that_lost_its_log_stays_incomplete_across_restarts() {
     let mut cluster = Cluster::launch(3).await;
@@ -220,4 +242,15 @@ async fn declaration_needs_every_other_configured_replica() {
     let cause = format!("waiting for peer {}", get_node_name(3));
     expect_declaration(&cluster, 0, &[2], false, Err(&cause)).await;
     expect_declaration(&cluster, 0, &[2, 3], false, Ok(())).await;
+}
+
+#[tokio::test]
+async fn loss_is_refused_unless_a_remaining_state_can_apply_it() {
+    let mut cluster = Cluster::new(3);
+    cluster.has_term_ids.fill(false);
+    cluster.initialize_node(0).unwrap();
+    cluster.start_all().await;
+    cluster.crash_node(2).await;
+    expect_declaration(&cluster, 0, &[2], true, Err("gateway restore")).await;
+    expect_declaration(&cluster, 0, &[2], false, Ok(())).await;
 }

@@ -15,6 +15,8 @@ use frostproof_replication::{
 };
 use parking_lot::Mutex;
 
+pub const LOSS_COMMAND_ID: u64 = u64::MAX;
+
 /// A command of `length` bytes that repeats `id`.
 pub fn build_command(id: u64, length: usize) -> Bytes {
     Bytes::from(id.to_le_bytes().repeat(length.div_ceil(8))).slice(..length)
@@ -171,6 +173,14 @@ impl StateMachine for TestMachine {
     }
 
     fn can_store_history(&self) -> bool {
+        self.has_term_ids
+    }
+
+    fn create_loss_command() -> Option<Bytes> {
+        Some(build_command(LOSS_COMMAND_ID, 8))
+    }
+
+    fn can_accept_loss(&self) -> bool {
         self.has_term_ids
     }
 

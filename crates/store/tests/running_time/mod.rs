@@ -156,6 +156,56 @@ fn loss_refuses_the_pending_requests_of_any_batch_from_version_4() {
 }
 
 #[test]
+fn accepted_loss_revokes_all_tokens_and_ends_retention_from_version_5() {
+    let request = create_request("g", "pending", b"");
+    let policy = frostproof_store::RetentionPolicy::default().with_admin_period(NonZeroU64::new(1));
+    let tick_unix_ms = request.header.accepted_at_unix_ms + 5000;
+    let apply_in_batches = |version, loss: Command, batch_size| {
+        let commands = [
+            Command::RaiseCommandVersion(version),
+            Command::AddToken(create_token(2, 20, 1000)),
+            Command::AddToken(create_token(1, 10, 1000)),
+            Command::SetRetention(policy.clone()),
+            create_accept(&request),
+            Command::Tick {
+                expected_running_ms: 1,
+                elapsed_ms: 1,
+                unix_ms: tick_unix_ms,
+            },
+            loss,
+            Command::AddToken(create_token(3, 30, 1000)),
+        ];
+        let (directory, mut store) = open_started_store();
+        for batch in commands.chunks(batch_size) {
+            apply(&mut store, batch);
+        }
+        let position = AppliedPosition {
+            index: 99,
+            metadata: vec![],
+        };
+        store.apply_commands(vec![], position).unwrap();
+        (write_snapshot(&mut store), store, directory)
+    };
+    let loss = || Command::AcceptLoss { unix_ms: None };
+    let (snapshot, store, _directory) = apply_in_batches(5, loss(), 1);
+    let reader = store.get_reader();
+    assert!(store.can_accept_loss());
+    assert_eq!(reader.list_tokens(), [create_token(3, 30, 1000).into()]);
+    assert_eq!(reader.list_revoked_tokens().unwrap().len(), 2);
+    assert_eq!(reader.get_retention_policy().admin_period, Some(None));
+    let stored = reader.get_request(&request.header.id).unwrap().unwrap();
+    assert_eq!(stored.outcome.unwrap().finished_at_unix_ms, tick_unix_ms);
+    for batch_size in [2, 8] {
+        assert!(apply_in_batches(5, loss(), batch_size).0 == snapshot);
+    }
+
+    // A replica of release 0.4.0 applies `RefusePending` with the same entry.
+    let (snapshot, store, _directory) = apply_in_batches(4, loss(), 1);
+    assert!(!store.can_accept_loss());
+    assert!(apply_in_batches(4, Command::RefusePending { unix_ms: 0 }, 1).0 == snapshot);
+}
+
+#[test]
 fn state_does_not_depend_on_the_batches() {
     let requests = ["a", "b", "c"].map(|key| create_request("g", key, b""));
     let mut reused_request = Request::clone(&requests[1]);

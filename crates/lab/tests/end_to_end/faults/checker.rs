@@ -25,7 +25,7 @@ fn run_check(cluster: &FaultCluster, arguments: &[&str]) -> (Option<i32>, Vec<u8
 
 #[tokio::test(flavor = "multi_thread")]
 async fn accepted_rollback_of_every_gateway_breaks_p2() {
-    let cluster = FaultCluster::start().await;
+    let mut cluster = FaultCluster::start().await;
     let names = cluster.list_node_names(NodeRole::Gateway);
     for name in &names {
         cluster.back_up_disk(name).await.unwrap();
@@ -35,7 +35,7 @@ async fn accepted_rollback_of_every_gateway_breaks_p2() {
     for name in &names {
         cluster.restore_disk(name).unwrap();
     }
-    accept_rollback(&cluster).await.unwrap();
+    accept_rollback(&mut cluster).await.unwrap();
 
     let (code, output) = run_check(&cluster, &["--json", "-"]);
     let report: CheckReport = serde_json::from_slice(&output).unwrap();

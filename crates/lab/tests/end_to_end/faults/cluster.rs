@@ -1,6 +1,11 @@
 //! A recording cluster with crash points, proxied links, and controllable disks and clocks.
 
-use std::{cell::Cell, fs, ops::Deref, process::ExitStatus};
+use std::{
+    cell::Cell,
+    fs,
+    ops::{Deref, DerefMut},
+    process::ExitStatus,
+};
 
 use anyhow::{Result, ensure};
 use frostproof::cluster::{Node, NodeRole, Supervisor};
@@ -39,6 +44,12 @@ impl Deref for FaultCluster {
 
     fn deref(&self) -> &Harness {
         &self.harness
+    }
+}
+
+impl DerefMut for FaultCluster {
+    fn deref_mut(&mut self) -> &mut Harness {
+        &mut self.harness
     }
 }
 

@@ -57,6 +57,7 @@ async fn restore_revokes_all_tokens_and_refuses_a_surviving_disk() {
         .issue_token("leaked", &TokenScope::AllGroups)
         .await
         .unwrap();
+    client.set_retention(Some(3600)).await.unwrap();
     let request = create_request("group-0", "before the backup");
     let signed = client.sign(&request, WAIT_TIMEOUT).await.unwrap();
     let path = cluster.cluster.directory.join("backup");
@@ -120,6 +121,7 @@ async fn restore_revokes_all_tokens_and_refuses_a_surviving_disk() {
         signed.signature
     );
     assert!(!is_request_stored(&client, &lost.id).await);
+    assert_eq!(client.get_retention().await.unwrap().period_seconds, None);
     let revoked_tokens = client.list_revoked_tokens().await.unwrap();
     assert_eq!(
         Vec::from_iter(revoked_tokens.iter().map(|token| &token.name)),
@@ -315,24 +317,28 @@ async fn restore_refuses_a_request_that_was_cancelled_after_the_backup() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn accepted_loss_refuses_a_request_whose_cancellation_is_lost() {
-    let cluster = TestCluster::start(json!([])).await;
+async fn accepted_loss_undoes_no_cancellation_revocation_or_longer_retention() {
+    let mut cluster = TestCluster::start(json!([])).await;
     let coordinators = Vec::from_iter(cluster.list_node_names(NodeRole::Coordinator));
     for name in &coordinators {
         cluster.kill_node(name).unwrap();
     }
-    let create_client = |urls: &[String]| {
-        Client::new(ClientOptions::new(urls, Some(&cluster.cluster.token))).unwrap()
+    let connect_to_both_sides = |cluster: &TestCluster| {
+        let (survivor_urls, other_urls) = cluster.cluster.gateway_urls.split_at(1);
+        [survivor_urls, other_urls].map(|urls| {
+            Client::new(ClientOptions::new(urls, Some(&cluster.cluster.token))).unwrap()
+        })
     };
-    let urls = &cluster.cluster.gateway_urls;
-    let (survivor, others) = (create_client(&urls[..1]), create_client(&urls[1..]));
-    // This call needs command version 4.
-    survivor.set_retention(None).await.unwrap();
+    let [survivor, others] = connect_to_both_sides(&cluster);
+    survivor.set_retention(Some(3600)).await.unwrap();
+    let leaked = (survivor.issue_token("leaked", &TokenScope::AllGroups).await).unwrap();
     let request = create_request("group-0", "withdrawn");
     let id = others.submit(&request, WAIT_TIMEOUT).await.unwrap();
     survivor.find_request(&id, WAIT_TIMEOUT).await.unwrap();
     cluster.kill_node(GATEWAYS[0]).unwrap();
     others.cancel_request(&id).await.unwrap();
+    others.revoke_token(&leaked.id).await.unwrap();
+    others.set_retention(None).await.unwrap();
 
     for name in &GATEWAYS[1..] {
         cluster.kill_node(name).unwrap();
@@ -341,7 +347,10 @@ async fn accepted_loss_refuses_a_request_whose_cancellation_is_lost() {
     for name in &coordinators {
         cluster.restart_node(name).unwrap();
     }
-    accept_rollback(&cluster).await.unwrap();
+    accept_rollback(&mut cluster).await.unwrap();
+    assert_revoked(&cluster, &leaked.token).await;
+    let [survivor, others] = connect_to_both_sides(&cluster);
+    assert_eq!(survivor.get_retention().await.unwrap().period_seconds, None);
     // The others apply the request and the refusal from their copies of the log.
     for client in [&survivor, &others] {
         let result = client.sign(&request, WAIT_TIMEOUT).await;
@@ -445,7 +454,7 @@ async fn restored_cluster_signs_beside_the_running_leader_of_the_old_one() {
     tokio::time::sleep(Duration::from_secs(1)).await;
     cluster.pause_node(&old_leader).unwrap();
     let config = load_config(&cluster, names[0]);
-    let (admin_token, _) = restore_backup(&config, &path).await.unwrap();
+    restore_backup(&config, &path).await.unwrap();
     for name in &names {
         cluster.restart_node(name).unwrap();
     }
@@ -457,6 +466,8 @@ async fn restored_cluster_signs_beside_the_running_leader_of_the_old_one() {
     wait_until("the declaration is accepted", declare)
         .await
         .unwrap();
+    let recover_token = async || Ok(recover_admin_token(&config).await.ok());
+    let admin_token = (wait_until("an admin token is issued", recover_token).await).unwrap();
     let mut urls = cluster.cluster.gateway_urls.clone();
     urls.remove(
         GATEWAYS

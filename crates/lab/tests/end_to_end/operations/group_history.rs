@@ -43,7 +43,7 @@ async fn check_history(cluster: &TestCluster, list_count: usize) -> HistoryRepor
 
 #[tokio::test(flavor = "multi_thread")]
 async fn eleven_lists_reveal_a_statement_that_the_log_lacks_and_five_of_them_omit() {
-    let cluster = TestCluster::start(json!([])).await;
+    let mut cluster = TestCluster::start(json!([])).await;
     let [logged, hidden] = ["logged", "hidden"].map(|payload| create_request("group-0", payload));
     for request in [&logged, &create_request("group-1", "of another group")] {
         cluster.client.sign(request, WAIT_TIMEOUT).await.unwrap();
@@ -81,7 +81,7 @@ async fn eleven_lists_reveal_a_statement_that_the_log_lacks_and_five_of_them_omi
     GATEWAYS
         .iter()
         .for_each(|name| cluster.restore_disk(name).unwrap());
-    accept_rollback(&cluster).await.unwrap();
+    accept_rollback(&mut cluster).await.unwrap();
     for (index, name) in signers.iter().take(9).enumerate() {
         cluster.kill_node(name).unwrap();
         if index < 5 {

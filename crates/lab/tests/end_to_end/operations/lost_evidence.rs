@@ -2,24 +2,49 @@
 
 use frostproof::cluster::NodeRole;
 use frostproof_lab::harness::wait_until;
+use frostproof_protocol::Hash;
 use serde_json::json;
 
 use super::create_cheaters;
 use crate::support::{TestCluster, accept_rollback};
 
+async fn find_exclusion_id(cluster: &TestCluster) -> Option<Hash> {
+    Some(
+        cluster
+            .client
+            .list_exclusions()
+            .await
+            .ok()?
+            .pop()?
+            .evidence_id,
+    )
+}
+
+async fn find_ban_id(cluster: &TestCluster) -> Option<Hash> {
+    Some(
+        cluster
+            .client
+            .list_equivocations()
+            .await
+            .ok()?
+            .pop()?
+            .evidence_id,
+    )
+}
+
 async fn assert_signers_return_evidence(is_restarted: fn(&str) -> bool) {
     let mut behaviors = create_cheaters("group-1", 1);
     behaviors.push(json!({"node": "coordinator-0", "behavior": "equivocate", "group": "group-2"}));
-    let cluster = TestCluster::start(behaviors.into()).await;
-    let (client, gateways) = (&cluster.client, cluster.list_node_names(NodeRole::Gateway));
+    let mut cluster = TestCluster::start(behaviors.into()).await;
+    let gateways = cluster.list_node_names(NodeRole::Gateway);
     for name in &gateways {
         cluster.back_up_disk(name).await.unwrap();
         cluster.restart_node(name).unwrap();
     }
     cluster.wait_until_ready().await.unwrap();
     cluster.arm().unwrap();
-    let get_exclusion_id = async || Some(client.list_exclusions().await.ok()?.pop()?.evidence_id);
-    let get_ban_id = async || Some(client.list_equivocations().await.ok()?.pop()?.evidence_id);
+    let get_exclusion_id = async || find_exclusion_id(&cluster).await;
+    let get_ban_id = async || find_ban_id(&cluster).await;
     let exclusion_id = cluster
         .sign_until("group-1", "the cheater is excluded", get_exclusion_id)
         .await;
@@ -52,13 +77,13 @@ async fn assert_signers_return_evidence(is_restarted: fn(&str) -> bool) {
     {
         cluster.restart_node(&node.name).unwrap();
     }
-    accept_rollback(&cluster).await.unwrap();
-    let get_ids = async || Ok(get_exclusion_id().await.zip(get_ban_id().await));
+    accept_rollback(&mut cluster).await.unwrap();
+    let get_ids = async || Ok((find_exclusion_id(&cluster).await).zip(find_ban_id(&cluster).await));
     let ids = wait_until("the evidence is stored again", get_ids).await;
     // The headers that running signers report again may prove the ban with another pair.
     assert_eq!(ids.unwrap().0, exclusion_id);
     cluster.sign_release("group-1", 20).await.unwrap();
-    assert_eq!(client.list_exclusions().await.unwrap().len(), 1);
+    assert_eq!(cluster.client.list_exclusions().await.unwrap().len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

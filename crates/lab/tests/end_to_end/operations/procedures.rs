@@ -92,7 +92,7 @@ async fn each_gateway_is_replaced_by_an_empty_one() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn backup_of_a_follower_restores_the_cluster() {
-    let cluster = TestCluster::start(create_cheaters("group-1", 6).into()).await;
+    let mut cluster = TestCluster::start(create_cheaters("group-1", 6).into()).await;
     let (client, gateways) = (&cluster.client, cluster.list_node_names(NodeRole::Gateway));
     let token = client
         .issue_token("pipeline", &TokenScope::AllGroups)
@@ -136,11 +136,14 @@ async fn backup_of_a_follower_restores_the_cluster() {
         cluster.wipe_node(name).unwrap();
     }
     run_command("tar", &[&"-C", get_data_dir(follower), &"-xf", &archive]).unwrap();
-    accept_rollback(&cluster).await.unwrap();
+    accept_rollback(&mut cluster).await.unwrap();
 
     assert_history_is_stored(&cluster).await;
+    let client = &cluster.client;
+    let revoked_tokens = client.list_revoked_tokens().await.unwrap();
+    assert!(revoked_tokens.iter().any(|revoked| revoked.id == token.id));
     for url in &cluster.cluster.gateway_urls {
-        let client = Client::new(ClientOptions::new([url], Some(&token.token))).unwrap();
+        let client = Client::new(ClientOptions::new([url], Some(&cluster.cluster.token))).unwrap();
         let replayed = client.sign(&request, WAIT_TIMEOUT).await.unwrap();
         assert_eq!(replayed.signature, signed.signature);
         assert_eq!(client.list_exclusions().await.unwrap(), exclusions);

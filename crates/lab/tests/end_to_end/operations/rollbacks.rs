@@ -18,7 +18,7 @@ use super::{
     is_request_stored,
     registry::NewNode,
 };
-use crate::support::{TestCluster, create_request};
+use crate::support::{TestCluster, create_request, recover_harness_token};
 
 const GATEWAYS: [&str; 3] = ["gateway-0", "gateway-1", "gateway-2"];
 const VETO_TEXT: &str = "which this cluster lacks";
@@ -192,7 +192,7 @@ async fn cluster_that_skipped_the_witnesses_stops_when_one_signer_reports() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn declaration_overrides_the_witnesses_only_if_it_accepts_the_loss() {
-    let cluster = roll_back_gateways().await;
+    let mut cluster = roll_back_gateways().await;
     start_blocked_gateways(&cluster, &GATEWAYS[..2], "waiting for peer gateway-2").await;
     let config = load_config(&cluster, GATEWAYS[0]);
     let declare = async |accepts_data_loss| {
@@ -212,7 +212,7 @@ async fn declaration_overrides_the_witnesses_only_if_it_accepts_the_loss() {
         wait_for_log_line(&cluster, name, VETO_TEXT).await.unwrap();
     }
     declare(true).await;
-    cluster.wait_until_ready().await.unwrap();
+    recover_harness_token(&mut cluster).await.unwrap();
     wait_for_checkpoints(&cluster, &cluster.client).await;
     assert_eq!(cluster.reap_exited_nodes(), [""; 0]);
 }
