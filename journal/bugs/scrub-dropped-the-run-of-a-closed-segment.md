@@ -23,3 +23,6 @@ failed merge removes no run, the filter of the tree's ids excludes nothing after
 
 **Tests.** `damaged_run_of_a_closed_segment_stops_the_store_and_loses_no_id` failed without the fix, with a second acceptance of a stored id.
 `damaged_run_of_a_lost_segment_stays_until_that_is_repaired` covers the other branch.
+
+**After an upgrade.** A start rebuilds a run that 0.4.0 has dropped. A gateway that had already stored an id twice [finds that by its peers](../decisions/commands-that-need-damaged-files.md#a-gateway-that-has-already-diverged), and exits:
+`gateway_with_an_extra_request_exits_and_its_peers_go_on`.

@@ -112,7 +112,8 @@ impl Pruning {
     fn create_if_due(context: &Context) -> Option<Self> {
         let policy = context.reader.get_retention_policy();
         let period_ms = (policy.get_period(&context.manifest)?.get()).saturating_mul(1000);
-        let end_sequence = context.reader.get_finished_end_sequence(period_ms);
+        let end_sequence = (context.reader.get_finished_end_sequence(period_ms))
+            .min(context.reader.get_deletable_end_sequence());
         let pruned_count = context.reader.get_totals().pruned_count;
         (pruned_count < end_sequence).then_some(Self {
             proposed_end_sequence: pruned_count,

@@ -81,6 +81,7 @@ pub use history::{BeginTerm, History, LogPosition, compute_incarnation_term};
 pub use import::import_commands;
 pub use operator::{OperatorClient, OperatorError};
 pub use proposal_queue::{Committed, LeaderScope, ProposalClass};
+pub use repair::{RepairError, ValueComparison};
 pub use replica::Replica;
 pub use restore::{has_complete_log, restore};
 pub use rpc::messages::FEATURE_VERSION;

@@ -1,5 +1,6 @@
 //! The handle of a running replica.
 
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ use crate::proposal_queue::{
     Committed, LeaderScope, MAX_QUEUED_PROPOSALS, Proposal, ProposalClass, submit_proposal,
 };
 use crate::read_barrier::{BarrierSender, MAX_QUEUED_BARRIERS};
+use crate::repair::{self, RepairError, ValueComparison};
 use crate::revoked_keys::RevokedKeys;
 use crate::rpc::LINK_EVENT_CAPACITY;
 use crate::status::StatusReader;
@@ -53,6 +55,8 @@ pub struct Replica {
     committed_peers: watch::Sender<Option<PeerList>>,
     preparations: mpsc::Sender<PreparationCall>,
     headers: Arc<HeaderTable>,
+    /// The node id of the peer that has supplied the last repaired value.
+    last_repair_source: Arc<AtomicUsize>,
     /// Weak, so that a stopped replica's links end.
     peers: Weak<PeerTable>,
     /// Weak, so that a stopped replica's files are closed.
@@ -173,6 +177,7 @@ impl Replica {
             committed_peers: node.peers.committed.clone(),
             preparations: preparation_sender,
             headers: node.headers.table.clone(),
+            last_repair_source: Arc::default(),
             peers: Arc::downgrade(&node.peers),
             storage: Arc::downgrade(&node.storage),
         };
@@ -267,13 +272,43 @@ impl Replica {
             .unwrap_or_else(|_| Err(ReadBarrierError(STOPPED_CAUSE.to_owned())))
     }
 
-    /// Replaces a damaged value of the [`ValueStore`](crate::ValueStore) with a peer's. Returns false if
-    /// no connected member has an intact one.
-    pub async fn repair_value(&self, key: Bytes) -> bool {
-        let Some((storage, peers)) = self.storage.upgrade().zip(self.peers.upgrade()) else {
-            return false;
-        };
-        crate::repair::repair_from_peers(&storage.applier, &peers, key).await
+    /// Replaces a damaged value of the [`ValueStore`](crate::ValueStore) with a peer's.
+    pub async fn repair_value(&self, key: Bytes) -> Result<(), RepairError> {
+        let (storage, peers) = (self.storage.upgrade().zip(self.peers.upgrade()))
+            .ok_or_else(|| RepairError::Unavailable(STOPPED_CAUSE.to_owned()))?;
+        repair::repair_from_peers(&storage.applier, &peers, &self.last_repair_source, key).await
+    }
+
+    /// Returns whether the [`ValueStore`](crate::ValueStore) of a connected peer has a value for `key`.
+    pub async fn has_peer_value(&self, key: Bytes) -> bool {
+        match self.peers.upgrade() {
+            Some(peers) => repair::has_peer_value(&peers, key).await,
+            None => false,
+        }
+    }
+
+    /// Compares a value of the [`ValueStore`](crate::ValueStore) with those of the other voters.
+    pub async fn compare_value(&self, key: Bytes) -> ValueComparison {
+        match self.storage.upgrade().zip(self.peers.upgrade()) {
+            Some((storage, peers)) => repair::compare_value(&storage.applier, &peers, key).await,
+            None => ValueComparison::Undecided,
+        }
+    }
+
+    /// Returns false only if this replica runs, and is the only member.
+    pub fn has_peers(&self) -> bool {
+        (self.peers.upgrade()).is_none_or(|peers| !peers.list_members().is_empty())
+    }
+
+    /// Returns the index and the commands of some entries of this replica's log from `first_index` on,
+    /// committed or not. Returns none at the end of the log.
+    pub async fn read_logged_commands(
+        &self,
+        first_index: u64,
+    ) -> std::io::Result<Vec<(u64, Vec<Bytes>)>> {
+        let storage =
+            (self.storage.upgrade()).ok_or_else(|| std::io::Error::other(STOPPED_CAUSE))?;
+        repair::read_logged_commands(&storage.log, first_index).await
     }
 
     /// Replaces `config.revoked_keys`. A leader with a stolen key thus cannot prevent its removal.

@@ -11,7 +11,8 @@ use tokio::sync::watch;
 use crate::{
     BanRecord, CaseAnswers, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, PendingLoad,
     PriorityLoads, Subscription, Totals, backend::Backend, keys::Table,
-    recent_requests::RecentRequests, segments::ArchiveAccess, working_set::WorkingSet,
+    recent_requests::RecentRequests, repair_wait::Repairs, segments::ArchiveAccess,
+    working_set::WorkingSet,
 };
 
 /// Methods that return `io::Result` may read the disk; the others use memory only.
@@ -20,6 +21,7 @@ pub struct StoreReader {
     pub(crate) backend: Arc<dyn Backend>,
     working_set: Arc<Mutex<WorkingSet>>,
     pub(crate) recent: Arc<Mutex<RecentRequests>>,
+    pub(crate) repairs: Arc<Repairs>,
     pub(crate) feed_changes: watch::Sender<()>,
     pub(crate) archive_access: ArchiveAccess,
 }
@@ -30,6 +32,7 @@ impl StoreReader {
             backend,
             working_set: Arc::default(),
             recent: Arc::default(),
+            repairs: Arc::default(),
             feed_changes: watch::Sender::default(),
             archive_access: ArchiveAccess::Denied,
         }

@@ -44,8 +44,6 @@ pub(crate) struct RecentRequests {
     pub(crate) visible_sequences: Range<u64>,
     /// Set while it is empty because values or segments were damaged at the start. Those that are not repaired yet.
     pub(crate) damaged_keys: Option<BTreeSet<Bytes>>,
-    /// Set while a command waits for the repair of a segment. It describes the damage.
-    pub(crate) awaited_segment: Option<String>,
     /// As of the last batch.
     pub(crate) segment_state: Option<SegmentState>,
 }
@@ -126,6 +124,14 @@ impl RecentRequests {
             self.by_id.insert(id, later_sequence);
         }
         recent
+    }
+
+    /// Each of `sequences` must be in memory.
+    pub(crate) fn copy_requests(&self, sequences: &[u64]) -> Vec<(u64, RecentRequest)> {
+        (sequences
+            .iter()
+            .map(|sequence| (*sequence, self.by_sequence[sequence].clone())))
+        .collect()
     }
 
     pub(crate) fn find_sequence(&self, id: &RequestId) -> Option<u64> {

@@ -78,8 +78,12 @@ impl StoreReader {
     /// Returns true for each stored request, and for a few other ids. Reads only filters.
     pub fn may_contain_request(&self, id: &RequestId) -> bool {
         let is_tabled = || self.backend.may_contain_id(&Table::RequestId.build_key(id));
+        let may_be_recent = || {
+            let recent = self.lock_recent();
+            recent.damaged_keys.is_some() || recent.find_sequence(id).is_some()
+        };
         is_tabled()
-            || self.lock_recent().find_sequence(id).is_some()
+            || may_be_recent()
             || (self.backend.get_segments())
                 .is_some_and(|segments| segments.terms.may_contain_id(id))
     }

@@ -22,10 +22,12 @@ use crate::{
     group_binding::save_authorization_binding,
     keys::{Table, parse_sequence},
     recent_requests::{RecentRequest, RecentRequests},
+    repair_wait::Blocker,
     request_tables::build_label_keys,
     retention::Tombstone,
     segments::{
         SegmentRecord, SegmentStore,
+        directory::FileKind,
         tables::{ClosedSegment, SegmentPart, SegmentState},
     },
     transaction::Transaction,
@@ -36,7 +38,7 @@ const MAX_SEGMENT_REQUEST_COUNT: usize = 8192;
 /// A larger request has a segment of its own, so each file fits into one message between gateways.
 const MAX_SEGMENT_BYTES: usize = 8 << 20;
 const MAX_CLOSED_COUNT: usize = 2;
-const MAX_MOVE_COUNT: usize = 512;
+pub(crate) const MAX_MOVE_COUNT: usize = 512;
 const MAX_MOVE_BYTES: usize = 1 << 20;
 
 /// Each batch frees this many released requests more than it has commands.
@@ -61,6 +63,8 @@ pub(crate) struct SegmentWriter {
 type WrittenSegment = (SegmentRecord, Vec<SegmentPart>);
 
 struct WritingSegment {
+    number: u64,
+    incarnation: u128,
     sequences: Vec<u64>,
     /// `None` for a store without segment files, and after the join.
     thread: Option<JoinHandle<io::Result<WrittenSegment>>>,
@@ -98,9 +102,7 @@ impl SegmentWriter {
             recent.insert_request(sequence, request);
         }
         for (number, closed) in state.closed_numbers.clone().zip(closed_segments) {
-            let requests = (closed.sequences.iter())
-                .map(|sequence| (*sequence, recent.by_sequence[sequence].clone()))
-                .collect();
+            let requests = recent.copy_requests(&closed.sequences);
             (writer.closed).push_back(WritingSegment::start(
                 backend.get_segments(),
                 number,
@@ -181,13 +183,65 @@ impl WritingSegment {
         let spawn_writer = |segments: Arc<SegmentStore>| {
             let builder = thread::Builder::new().name("store-segment".to_owned());
             builder.spawn(move || {
-                let record = segments.write_segment(number, incarnation, &requests)?;
-                Ok((record, SegmentPart::from_requests(number, &requests)))
+                write_segment(&segments, number, incarnation, &requests).inspect_err(|error| {
+                    tracing::error!(%error, "a segment will be written again when it is recorded");
+                })
             })
         };
         let thread = segments.cloned().map(spawn_writer).transpose()?;
-        Ok(Self { sequences, thread })
+        Ok(Self {
+            number,
+            incarnation,
+            sequences,
+            thread,
+        })
     }
+
+    /// Returns once both files are durable. The thread may have ended days ago, so neither its error nor
+    /// its files need still exist.
+    fn finish(&mut self, reader: &StoreReader) -> io::Result<WrittenSegment> {
+        let (thread, segments) = (self.thread.take().zip(reader.backend.get_segments()))
+            .expect("a store that applies has files");
+        let has_files = |record: &SegmentRecord| {
+            [FileKind::Data, FileKind::Index].into_iter().all(|kind| {
+                matches!(
+                    segments.directory.has_file(record.get_name(), kind),
+                    Ok(true)
+                )
+            })
+        };
+        match thread.join().expect("the segment's writer does not panic") {
+            Ok(written) if has_files(&written.0) => return Ok(written),
+            _ => {}
+        }
+        let requests = reader.lock_recent().copy_requests(&self.sequences);
+        let find_blocker = |error: &io::Error| {
+            use io::ErrorKind::{QuotaExceeded, StorageFull};
+            matches!(error.kind(), StorageFull | QuotaExceeded).then(|| Blocker {
+                description: format!("its disk has no room for segment {}", self.number),
+                key: None,
+            })
+        };
+        let write_again = || write_segment(segments, self.number, self.incarnation, &requests);
+        reader
+            .repairs
+            .retry_while_blocked(write_again, find_blocker)
+    }
+}
+
+fn write_segment(
+    segments: &SegmentStore,
+    number: u64,
+    incarnation: u128,
+    requests: &[(u64, RecentRequest)],
+) -> io::Result<WrittenSegment> {
+    let record = (segments.write_segment(number, incarnation, requests)).map_err(|error| {
+        io::Error::new(
+            error.kind(),
+            format!("cannot write segment {number}: {error}"),
+        )
+    })?;
+    Ok((record, SegmentPart::from_requests(number, requests)))
 }
 
 impl Drop for WritingSegment {
@@ -385,14 +439,7 @@ impl Applier<'_> {
 
     fn record_oldest_closed_segment(&mut self) -> io::Result<()> {
         let mut closed = (self.segment_writer.closed.pop_front()).expect("a segment is closed");
-        let thread = closed
-            .thread
-            .take()
-            .expect("a store that applies has files");
-        let (record, parts) = (thread.join().expect("the segment's writer does not panic"))
-            .map_err(|error| {
-                io::Error::new(error.kind(), format!("cannot write a segment: {error}"))
-            })?;
+        let (record, parts) = closed.finish(self.reader)?;
         self.transaction.add_segment_record(&record, parts)?;
         (self.transaction).delete(Table::ClosedSegment.build_sequence_key(record.number));
         self.update_segment_state(|state| state.closed_numbers.start += 1);

@@ -1,6 +1,6 @@
 //! Applies batches of commands atomically, and connects the store to the replicated log.
 
-use std::{collections::BTreeSet, io, path::Path, sync::Arc, thread, time::Instant};
+use std::{io, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use frostproof_replication::{AppliedPosition, StateMachine, ValueStore};
@@ -10,12 +10,11 @@ use crate::{
     Scrubber, Snapshot, StoreReader,
     accepted_loss::LOSS_COMMAND_VERSION,
     apply::Applier,
-    backend::{Backend, Generation, create_corruption_error},
+    backend::{Backend, Generation},
     checkpoint::{Checkpoint, read_checkpoint},
     completeness::verify_sample,
     keys::Table,
     packed_commands::{pack_responses, unpack_command},
-    repair_wait::REPAIR_TIMEOUT,
     segment_writer::SegmentWriter,
     segments::{parts::Part, tables::complete_term_index},
     transaction::Transaction,
@@ -48,7 +47,9 @@ impl Store<DiskBackend> {
 
     /// Without `archive`, all segments stay in `directory`.
     pub fn open_with_archive(directory: &Path, archive: Option<Archive>) -> io::Result<Self> {
-        Self::load(DiskBackend::open(directory, archive)?)
+        let backend = DiskBackend::open(directory, archive)?;
+        backend.discard_outdated_state(directory)?;
+        Self::load(backend)
     }
 
     /// Returns whether `directory` has a store that is not empty. Changes nothing.
@@ -206,27 +207,9 @@ impl<B: Backend> Store<B> {
 
     /// Which ids are stored, and where a segment ends, depends on each recent request and each index file.
     fn wait_for_repair(&mut self) -> io::Result<()> {
-        let count_damaged = |reader: &StoreReader| {
-            reader
-                .lock_recent()
-                .damaged_keys
-                .as_ref()
-                .map(BTreeSet::len)
-        };
-        let (mut last_count, mut deadline) = (usize::MAX, Instant::now());
-        while let Some(count) = count_damaged(&self.reader) {
-            if count == 0 {
-                self.reload(LostSegments::Fail)?;
-            } else if count < last_count {
-                (last_count, deadline) = (count, Instant::now() + REPAIR_TIMEOUT);
-            } else if Instant::now() >= deadline {
-                return Err(create_corruption_error(format_args!(
-                    "{}, and no peer has supplied them",
-                    self.reader.describe_awaited_repair().unwrap_or_default()
-                )));
-            } else {
-                thread::sleep(REPAIR_TIMEOUT / 1000);
-            }
+        while self.reader.check_recent_loaded().is_err() {
+            self.reader.wait_for_damaged_keys()?;
+            self.reload(LostSegments::Fail)?;
         }
         Ok(())
     }

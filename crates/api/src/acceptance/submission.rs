@@ -203,9 +203,18 @@ impl Submission {
     /// retention has deleted that request since.
     pub(crate) fn reject_finished_requests(&mut self, reader: &StoreReader) {
         for submitted in self.requests.iter_mut().flatten() {
-            if submitted.may_be_stored && matches!(reader.is_finished(&submitted.id), Ok(true)) {
-                let detail = "the request with this idempotency key was deleted during the call";
-                submitted.reject_request(&Problem::from_unavailable(detail));
+            if !submitted.may_be_stored {
+                continue;
+            }
+            match reader.is_finished(&submitted.id) {
+                Ok(false) => {}
+                Ok(true) => {
+                    let detail =
+                        "the request with this idempotency key was deleted during the call";
+                    submitted.reject_request(&Problem::from_unavailable(detail));
+                }
+                // Its command would make each replica wait for the same read.
+                Err(error) => submitted.reject_request(&error.into()),
             }
         }
     }

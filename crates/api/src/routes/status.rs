@@ -240,10 +240,7 @@ pub(super) async fn get_readiness(
     let mut status = log.get_status();
     // Clients that left during a transfer would only add the round trip to another gateway.
     status.leader_index = status.leader_index.or(status.successor_index);
-    let damage = state
-        .reader
-        .describe_awaited_repair()
-        .map(|damage| format!("{damage}; it waits for a peer's copy"));
+    let damage = state.reader.describe_awaited_repair();
     match (damage.or_else(|| describe_unreadiness(&status)))
         .or_else(|| state.editions.get_load_failure())
     {

@@ -1,4 +1,4 @@
-//! Backups of a running cluster, and the repair of lost segments from one.
+//! Backups of a running cluster.
 
 use std::{
     collections::HashSet,
@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use frostproof_node::{get_free_disk_bytes, get_unix_ms};
 use frostproof_replication::OperatorClient;
@@ -50,14 +50,6 @@ pub struct BackupReport {
     pub lost_count: usize,
     /// Describes each earlier backup of the directory that a restore would refuse.
     pub damaged_backups: Vec<String>,
-}
-
-#[derive(Default)]
-pub struct RepairReport {
-    pub checked_count: usize,
-    pub repaired_count: usize,
-    /// The segments that the backup cannot supply either.
-    pub lost_numbers: Vec<u64>,
 }
 
 /// Each thread that writes holds it, so that no file appears after the staging directory's removal.
@@ -257,46 +249,6 @@ fn finish_backup(
         lost_count: lost_names.len(),
         damaged_backups,
     })
-}
-
-/// Reads the segments with `numbers`, or all, through the running gateway, and gives it the backup's
-/// copy of each that is missing or damaged. The gateway then replaces the object in its archive.
-pub async fn repair_segments(
-    config: &Config,
-    backup_path: &Path,
-    numbers: &[u64],
-) -> anyhow::Result<RepairReport> {
-    let backup = BackupFile::open(backup_path).context("cannot read it as a backup")?;
-    let client = connect_to_gateway(config).await?;
-    let mut records = copy_state(&client, &StagingDirectory::create_in(&config.data_dir)?)
-        .await?
-        .records;
-    records.retain(|record| numbers.is_empty() || numbers.contains(&record.get_name().number));
-    if let Some(number) = (numbers.iter()).find(|number| {
-        !records
-            .iter()
-            .any(|record| record.get_name().number == **number)
-    }) {
-        bail!("the gateway has no segment {number}");
-    }
-    let mut report = RepairReport {
-        checked_count: records.len(),
-        ..Default::default()
-    };
-    for record in records {
-        let file = client.read_value(record.build_data_key()).await?;
-        if file.is_some_and(|file| record.verify_data(&file).is_ok()) {
-            continue;
-        }
-        match backup.read_data_file(&record) {
-            Ok(file) => {
-                client.repair_value(record.build_data_key(), file).await?;
-                report.repaired_count += 1;
-            }
-            Err(_) => report.lost_numbers.push(record.get_name().number),
-        }
-    }
-    Ok(report)
 }
 
 /// Retention may delete a segment before it is copied, so one counts as lost only if a later state

@@ -2,13 +2,16 @@
 
 mod announced_term;
 mod archive_stores;
+mod awaited_repairs;
 mod backup;
 mod backup_directory;
 mod clock_queries;
+mod divergence;
 mod documents;
 mod edition_files;
 mod edition_loader;
 mod edition_log;
+mod expiring_requests;
 mod gateway_links;
 mod installed_editions;
 mod leadership;
@@ -17,6 +20,7 @@ mod marker_file;
 mod operator;
 mod peer_links;
 mod peers;
+mod repair;
 mod restore;
 mod restore_edition;
 mod retention;
@@ -50,15 +54,15 @@ use tokio::{
     sync::watch,
 };
 
-pub use self::backup::{
-    BackupOptions, BackupReport, RepairReport, repair_segments, write_backup, write_backup_with,
-};
+pub use self::backup::{BackupOptions, BackupReport, write_backup, write_backup_with};
 pub use self::operator::{declare_lost, recover_admin_token, skip_witnesses};
+pub use self::repair::{RepairReport, repair_segments};
 pub use self::restore::{restore_backup, restore_source};
 #[cfg(feature = "bulk-load")]
 pub use self::setup::import_commands;
 pub use self::setup::{initialize, initialize_with_token};
 use self::{
+    awaited_repairs::Unrepairable,
     documents::DocumentSender,
     edition_files::EditionFiles,
     edition_loader::{EditionLoader, FILE_CHECK_INTERVAL, LoaderEvent},
@@ -122,12 +126,14 @@ async fn serve(
     };
     let archive_stores = archive_stores::ArchiveStores::new(&config);
     let archive = archive_stores.open_archive()?;
-    let store = Store::open_with_archive(&config.data_dir.join(STATE_DIRECTORY_NAME), archive)
-        .with_context(describe_failure)?;
+    let state_directory = config.data_dir.join(STATE_DIRECTORY_NAME);
+    let store =
+        Store::open_with_archive(&state_directory, archive).with_context(describe_failure)?;
     store.manage_disk_space(setup::get_reserved_disk_bytes(&config));
     let reader = store.get_reader();
     let (scrubber, maintenance) = (Scrubber::new(&store), SegmentMaintenance::new(&store));
     archive_stores.check_segments_are_reachable(&maintenance)?;
+    let repair_guard = scrubber.enable_repairs();
     let mut damage = pin!(store.wait_for_damage());
     let files = EditionFiles::new(&config);
     let build_config =
@@ -223,6 +229,15 @@ async fn serve(
         min_free_disk_bytes: config.http.admission.min_free_disk_bytes,
     }));
     let scrub = scrub::ScrubTask::new(scrubber, replica.clone(), &mut registry);
+    let mut repair_task = tokio::spawn(scrub.clone().repair_awaited_values());
+    tokio::spawn(expiring_requests::verify_expiring_requests(
+        reader.clone(),
+        manifest.subscribe(),
+    ));
+    let mut divergence_task = tokio::spawn(divergence::wait_for_divergence(
+        replica.clone(),
+        reader.clone(),
+    ));
     tokio::spawn(scrub.run(reader.get_totals().accepted_count));
     let segments =
         segments::SegmentTasks::new(maintenance, replica.clone(), reader.clone(), &mut registry);
@@ -319,6 +334,26 @@ async fn serve(
                 return Err(error).context(format!("the replica in {} stopped", config.data_dir.display()));
             }
             error = &mut damage => return Err(error).with_context(describe_failure),
+            cause = &mut repair_task => match cause? {
+                Unrepairable::DeletedAtPeer => {
+                    tracing::error!("a peer has deleted the damaged requests; restarting to replace this gateway's state");
+                    Scrubber::mark_outdated(&state_directory).with_context(describe_failure)?;
+                    restart_process();
+                }
+                Unrepairable::OnlyCopy(value_count) => {
+                    let cause = anyhow::anyhow!(
+                        "{value_count} values of recent requests fail their checksum, and this gateway has neither a peer nor a provable copy in its log: restore a backup"
+                    );
+                    return Err(cause).with_context(describe_failure);
+                }
+            },
+            sequence = &mut divergence_task => {
+                let cause = anyhow::anyhow!(
+                    "its state has diverged: a majority of the gateways stores another request with sequence {}",
+                    sequence?
+                );
+                return Err(cause).with_context(describe_failure);
+            }
             cause = &mut witness_task => anyhow::bail!("the cluster was rolled back: {}", cause?),
             result = &mut driver_task => return Ok(result?),
             Ok(()) = manifests.changed() => listener.close_unauthorized_links(),
@@ -333,6 +368,8 @@ async fn serve(
     }
     replica.resign().await;
     api_server.stop().await;
+    // Otherwise a command that waits for a repair would keep the replica from stopping.
+    drop(repair_guard);
     replica.shutdown().await;
     Ok(())
 }

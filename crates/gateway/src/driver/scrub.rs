@@ -1,29 +1,29 @@
-//! Reads the value log in the background, and replaces a damaged one with a peer's copy.
+//! Reads the value log in the background, and replaces a damaged one with a peer's copy or its own.
 
 use std::{io, iter, time::Duration};
 
 use bytes::Bytes;
-use frostproof_replication::Replica;
+use frostproof_replication::{RepairError, Replica};
 use frostproof_store::Scrubber;
-use futures::{StreamExt, TryStreamExt, stream};
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
 };
 use tokio::{task::spawn_blocking, time::sleep};
 
+use super::segments::run_on_thread;
+
 const READ_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 pub(super) const PASS_INTERVAL: Duration = Duration::from_hours(24);
 /// Between passes, while a value is damaged or after an error.
 pub(super) const RETRY_INTERVAL: Duration = Duration::from_secs(60);
-const CONNECTION_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-const REPAIRS_IN_FLIGHT: usize = 8;
 
+#[derive(Clone)]
 pub(super) struct ScrubTask {
-    scrubber: Scrubber,
-    replica: Replica,
-    damaged_values: Gauge,
-    repaired_values: Counter,
+    pub(super) scrubber: Scrubber,
+    pub(super) replica: Replica,
+    pub(super) damaged_values: Gauge,
+    pub(super) repaired_values: Counter,
 }
 
 impl ScrubTask {
@@ -36,7 +36,7 @@ impl ScrubTask {
         );
         registry.register(
             "frostproof_gateway_repaired_values",
-            "Damaged values that were replaced with a peer's copy",
+            "Damaged values that were replaced with an intact copy",
             repaired_values.clone(),
         );
         Self {
@@ -50,7 +50,6 @@ impl ScrubTask {
     /// The first pass starts at a random sequence below `end_sequence`, so that a gateway that
     /// restarts more often than a pass lasts still verifies every value.
     pub(super) async fn run(self, end_sequence: u64) {
-        self.repair_awaited_values().await;
         let _ = (self
             .replica
             .watch_status()
@@ -65,23 +64,6 @@ impl ScrubTask {
                 _ => sleep(RETRY_INTERVAL).await,
             }
         }
-    }
-
-    /// Returns once the store can apply commands.
-    async fn repair_awaited_values(&self) {
-        while let keys @ [_, ..] = &self.scrubber.list_awaited_keys()[..] {
-            self.damaged_values.set(keys.len() as i64);
-            let repairs = stream::iter(keys.to_vec()).map(|key| self.repair_value(key));
-            if repairs
-                .buffer_unordered(REPAIRS_IN_FLIGHT)
-                .try_collect::<()>()
-                .await
-                .is_err()
-            {
-                sleep(CONNECTION_RETRY_INTERVAL).await;
-            }
-        }
-        self.damaged_values.set(0);
     }
 
     /// Returns the number of values that stay damaged.
@@ -110,12 +92,20 @@ impl ScrubTask {
         }
     }
 
-    async fn repair_value(&self, key: Bytes) -> io::Result<()> {
-        if !self.replica.repair_value(key).await {
-            return Err(io::Error::other("no connected gateway has an intact copy"));
-        }
+    pub(super) async fn repair_value(&self, key: Bytes) -> Result<(), RepairError> {
+        let (scrubber, local_key) = (self.scrubber.clone(), key.clone());
+        let local_result = run_on_thread(move || scrubber.repair_locally(&local_key)).await;
+        let source = match local_result {
+            Ok(true) => "this gateway's own copy",
+            Ok(false) => self
+                .replica
+                .repair_value(key)
+                .await
+                .map(|()| "a peer's copy")?,
+            Err(error) => return Err(RepairError::Unavailable(error.to_string())),
+        };
         self.repaired_values.inc();
-        tracing::warn!("replaced a damaged value with a peer's copy; check this disk");
+        tracing::warn!("replaced a damaged value with {source}; check this disk");
         Ok(())
     }
 }

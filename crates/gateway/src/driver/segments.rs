@@ -95,7 +95,7 @@ impl SegmentTasks {
 
     /// The leader moves the requests of earlier releases, a few at a time.
     async fn move_indexed_requests(&self) {
-        let mut had_requests = false;
+        let (mut had_requests, mut verified_end_sequence) = (false, 0);
         loop {
             let (is_enabled, sequences) = (
                 self.reader.get_command_version() >= 4,
@@ -113,6 +113,7 @@ impl SegmentTasks {
                 && is_leader
                 && !self.replica.is_any_snapshot_open()
                 && sequences.start < self.reader.get_first_pending_sequence()
+                && self.verify_next_move(&mut verified_end_sequence).await
                 && self
                     .replica
                     .propose(Command::MoveToSegments.encode())
@@ -148,6 +149,20 @@ impl SegmentTasks {
             }
             sleep(RETRY_INTERVAL.max(REST_FACTOR * started_at.elapsed())).await;
         }
+    }
+
+    /// Returns false, after a delay, while the move would read a damaged value. The scrub repairs that.
+    async fn verify_next_move(&self, verified_end_sequence: &mut u64) -> bool {
+        let (reader, end_sequence) = (self.reader.clone(), *verified_end_sequence);
+        match run_on_thread(move || reader.verify_next_move(end_sequence)).await {
+            Ok(end_sequence) => *verified_end_sequence = end_sequence,
+            Err(error) => {
+                tracing::error!(%error, "the move into segments cannot pass this damage until it is repaired");
+                sleep(RETRY_INTERVAL).await;
+                return false;
+            }
+        }
+        true
     }
 
     async fn maintain_files(&self) {
@@ -258,38 +273,47 @@ impl SegmentTasks {
     async fn repair_files(&self) {
         let mut failure_count = 0;
         loop {
-            let mut damaged_count = 0;
-            for key in self
-                .call(SegmentMaintenance::list_damaged_keys)
-                .await
-                .unwrap_or_default()
+            let result = self.repair_damaged_files().await;
+            failure_count = match result
+                .inspect_err(|error| tracing::error!(%error, "cannot list the damaged segments"))
             {
-                match self.replica.repair_value(key).await {
-                    true => tracing::warn!(
-                        "replaced a damaged segment file with a peer's copy; check this disk or the object store"
-                    ),
-                    false => damaged_count += 1,
-                }
-            }
-            self.damaged_files.set(damaged_count);
-            failure_count = if damaged_count > 0 {
-                failure_count + 1
-            } else {
-                0
+                Ok(0) => 0,
+                _ => failure_count + 1,
             };
             sleep(((failure_count + 1) * CHECK_INTERVAL).min(RETRY_INTERVAL)).await;
         }
+    }
+
+    /// Returns the number of files that stay damaged.
+    async fn repair_damaged_files(&self) -> io::Result<i64> {
+        let mut damaged_count = 0;
+        for key in self.call(SegmentMaintenance::list_damaged_keys).await? {
+            match self.replica.repair_value(key).await {
+                Ok(()) => tracing::warn!(
+                    "replaced a damaged segment file with a peer's copy; check this disk or the object store"
+                ),
+                Err(_) => damaged_count += 1,
+            }
+        }
+        self.damaged_files.set(damaged_count);
+        Ok(damaged_count)
     }
 
     async fn call<T: Send + 'static>(
         &self,
         work: impl FnOnce(&SegmentMaintenance) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        // Not a blocking task: it may wait for the object store, and must not delay the runtime's shutdown.
-        let (maintenance, (sender, result)) =
-            (self.maintenance.clone(), tokio::sync::oneshot::channel());
-        let builder = std::thread::Builder::new().name("store-maintainer".to_owned());
-        builder.spawn(move || drop(sender.send(work(&maintenance))))?;
-        result.await.map_err(io::Error::other)?
+        let maintenance = self.maintenance.clone();
+        run_on_thread(move || work(&maintenance)).await
     }
+}
+
+/// Not a blocking task: `work` may wait for the object store, and must not delay the runtime's shutdown.
+pub(super) async fn run_on_thread<T: Send + 'static>(
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let (sender, result) = tokio::sync::oneshot::channel();
+    let builder = std::thread::Builder::new().name("store-maintainer".to_owned());
+    builder.spawn(move || drop(sender.send(work())))?;
+    result.await.map_err(io::Error::other)?
 }

@@ -285,7 +285,7 @@ impl RequestServer {
                 (self.barriers.wait_for_barrier().await).map_err(CallError::from_failure)
             }
             OperatorRequest::RepairValue { key, value } => {
-                repair::repair_value(&self.storage.applier, key, value).await
+                Ok(repair::repair_value(&self.storage.applier, key, value).await?)
             }
             OperatorRequest::SkipWitnesses => {
                 self.cold_start.skip_wait();

@@ -10,6 +10,7 @@ mod handover;
 mod initialization;
 mod marker;
 mod membership;
+mod repair;
 mod service;
 mod stolen_keys;
 #[path = "../support/mod.rs"]

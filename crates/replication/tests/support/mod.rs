@@ -17,6 +17,9 @@ use parking_lot::Mutex;
 
 pub const LOSS_COMMAND_ID: u64 = u64::MAX;
 
+/// The key of the value that is a file of this name beside the state.
+pub const FILE_KEY: &str = "value";
+
 /// A command of `length` bytes that repeats `id`.
 pub fn build_command(id: u64, length: usize) -> Bytes {
     Bytes::from(id.to_le_bytes().repeat(length.div_ceil(8))).slice(..length)
@@ -124,16 +127,21 @@ impl SnapshotSink for TestSink {
     }
 }
 
-/// Each value equals its key.
-struct TestValues;
-
-impl ValueStore for TestValues {
+/// Each value but that of `FILE_KEY` equals its key.
+impl ValueStore for TestMachine {
     fn read_value(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
-        Ok(Some(Bytes::copy_from_slice(key)))
+        if key != FILE_KEY.as_bytes() {
+            return Ok(Some(Bytes::copy_from_slice(key)));
+        }
+        while self.path.with_file_name("blocked-values").exists() {
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
+        let path = self.path.with_file_name(FILE_KEY);
+        Ok(fs::read(path).ok().map(Bytes::from))
     }
 
-    fn repair_value(&self, _: &[u8], _: Bytes) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
+    fn repair_value(&self, _: &[u8], value: Bytes) -> io::Result<()> {
+        fs::write(self.path.with_file_name(FILE_KEY), value)
     }
 }
 
@@ -193,7 +201,7 @@ impl StateMachine for TestMachine {
     }
 
     fn create_value_store(&self) -> Option<Arc<dyn ValueStore>> {
-        Some(Arc::new(TestValues))
+        Some(Arc::new(self.clone()))
     }
 
     fn create_snapshot(&mut self) -> io::Result<TestSnapshot> {

@@ -22,7 +22,7 @@ use fjall::{
 use itertools::{Either, Itertools};
 
 use super::{
-    Entries, Order, ScrubStep, WriteBatch,
+    Entries, Order, ScrubStep, StoredRecord, WriteBatch,
     changes::sort_changes,
     create_corruption_error,
     id_filter::{IdFilter, is_id_key},
@@ -322,6 +322,14 @@ impl Engine {
         (self.read_page(&get_page_key(key))?.get_locator(key)).map_or(Ok(()), |locator| {
             self.values.rewrite_value(key, locator, value)
         })
+    }
+
+    /// Returns the record of `key` as it is, intact or not.
+    pub(super) fn read_record(&self, key: &[u8]) -> io::Result<Option<StoredRecord>> {
+        // Otherwise the record could move, or its segment be removed.
+        let _writer = self.lock_writer();
+        let locator = self.read_page(&get_page_key(key))?.get_locator(key);
+        (locator.map(|locator| self.values.read_record(locator))).transpose()
     }
 
     /// The write buffer answers for `changes` until the commit returns.

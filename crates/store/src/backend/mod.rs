@@ -38,6 +38,7 @@ pub(crate) use generation::Generation;
 pub(crate) use index_files::list_directory;
 pub use memory::MemoryBackend;
 pub use scrub::{ScrubStep, Scrubber};
+pub(crate) use value_log::StoredRecord;
 
 use crate::{keys::Key, segments::SegmentStore};
 

@@ -3,18 +3,30 @@
 //! The value of a key never changes, and is the same on every gateway of a cluster. That also holds for
 //! the content of a segment's files, which peers exchange in the same way.
 
-use std::{io, sync::Arc};
+use std::{
+    fs::{self, File},
+    io,
+    path::Path,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use frostproof_replication::ValueStore;
+use itertools::Itertools;
 
-use super::{Backend, DiskBackend, locator_page::is_paged};
+use super::{Backend, DiskBackend, StoredRecord, locator_page::is_paged};
 use crate::{
-    Store, StoreReader,
+    RepairGuard, Store, StoreReader, ValueQuery,
     keys::{Table, encode_value, parse_sequence},
-    segments::{SegmentRecord, SegmentStore, parts::Part},
+    segments::{
+        SegmentRead, SegmentRecord, SegmentStore, parts::Part, tables::scan_segment_records,
+    },
     transaction::Transaction,
 };
+
+/// In the store's directory, until the next start has discarded the state.
+const OUTDATED_FILE_NAME: &str = "outdated";
+const MAX_LISTED_SEGMENT_COUNT: usize = 4096;
 
 /// Blocks in every method. A damaged value that it meets does not stop the gateway.
 #[derive(Clone)]
@@ -38,15 +50,99 @@ impl Scrubber {
         self.0.verify_values(sequence)
     }
 
-    /// Returns the damaged values that the store needs in memory. It applies no command until they are repaired.
+    /// The caller repairs the values of [`Self::list_awaited_keys`] while it holds the guard.
+    pub fn enable_repairs(&self) -> RepairGuard {
+        self.1.repairs.create_guard()
+    }
+
+    /// Returns, in ascending order, the damaged values without which the store applies no command.
     pub fn list_awaited_keys(&self) -> Vec<Bytes> {
-        self.1
-            .lock_recent()
-            .damaged_keys
-            .iter()
+        Vec::from_iter(self.1.list_awaited_keys())
+    }
+
+    /// Returns the key of a request's header in the [`ValueStore`].
+    pub fn build_header_key(sequence: u64) -> Bytes {
+        Bytes::copy_from_slice(&Table::Header.build_sequence_key(sequence))
+    }
+
+    /// Returns whether `key` names a value of a request, and not a file of a segment.
+    pub fn is_request_key(key: &[u8]) -> bool {
+        is_paged(key)
+    }
+
+    /// Repairs a request's value from memory, or finds that a file of a segment has returned. Returns
+    /// false if that needs a copy.
+    pub fn repair_locally(&self, key: &[u8]) -> io::Result<bool> {
+        if let Some((number, _)) = Part::parse_key(key) {
+            // A command that waits repeats its own read.
+            let is_indexed = self.1.check_recent_loaded().is_err()
+                && (self.find_segment(number)?).is_some_and(|(segments, record)| {
+                    matches!(segments.reindex_segment(&record), SegmentRead::Found(()))
+                });
+            if is_indexed {
+                self.record_repair(key);
+            }
+            return Ok(is_indexed);
+        }
+        let is_in_memory = (self.1.lock_recent())
+            .get_visible_request(parse_sequence(key))
+            .is_some();
+        match is_in_memory
+            .then(|| self.encode_recorded_value(key))
+            .transpose()?
             .flatten()
-            .cloned()
-            .collect()
+        {
+            Some(value) => self.repair_value(key, value).map(|()| true),
+            None => Ok(false),
+        }
+    }
+
+    pub(crate) fn get_reader(&self) -> &StoreReader {
+        &self.1
+    }
+
+    pub(crate) fn read_record(&self, key: &[u8]) -> io::Result<Option<StoredRecord>> {
+        self.0.get_generation().engine.read_record(key)
+    }
+
+    /// Makes the next [`Store::open`] of `directory` start from the empty state. The segments' files stay.
+    pub fn mark_outdated(directory: &Path) -> io::Result<()> {
+        File::create(directory.join(OUTDATED_FILE_NAME))?;
+        File::open(directory)?.sync_all()
+    }
+
+    fn answer_query(&self, query: ValueQuery) -> io::Result<Option<Bytes>> {
+        match query {
+            ValueQuery::Deletion(key) => Ok(self.is_deleted(key)?.then(Bytes::new)),
+            ValueQuery::SegmentList(first_number) => {
+                let records = scan_segment_records(&*self.0, first_number..u64::MAX);
+                let records: Vec<_> = records.take(MAX_LISTED_SEGMENT_COUNT).try_collect()?;
+                Ok(Some(encode_value(&records)))
+            }
+        }
+    }
+
+    fn is_deleted(&self, key: &[u8]) -> io::Result<bool> {
+        let Some((number, _)) = Part::parse_key(key) else {
+            return Ok(is_paged(key) && parse_sequence(key) < self.1.get_totals().pruned_count);
+        };
+        // The state is read first, so a segment that is recorded in between does not count as deleted.
+        let state = Transaction::new(&*self.0).read_segment_state()?;
+        Ok(
+            state.is_some_and(|state| number < state.closed_numbers.start)
+                && self.find_segment(number)?.is_none(),
+        )
+    }
+
+    fn record_repair(&self, key: &[u8]) {
+        if let Some(keys) = &mut self.1.lock_recent().damaged_keys {
+            // A data file yields the index file too.
+            match Part::parse_key(key) {
+                Some((number, _)) => keys.remove(&Part::Index.build_key(number)),
+                None => keys.remove(key),
+            };
+        }
+        self.1.repairs.notify_change();
     }
 
     /// Returns what the value log held before the request's segment was recorded.
@@ -84,7 +180,7 @@ impl ValueStore for Scrubber {
                 None => self.encode_recorded_value(key),
                 value => Ok(value),
             },
-            None => Ok(None),
+            None => ValueQuery::parse_key(key).map_or(Ok(None), |query| self.answer_query(query)),
         }
     }
 
@@ -103,12 +199,22 @@ impl ValueStore for Scrubber {
                 )));
             }
         }
-        if let Some(keys) = &mut self.1.lock_recent().damaged_keys {
-            // A data file yields the index file too.
-            match Part::parse_key(key) {
-                Some((number, _)) => keys.remove(&Part::Index.build_key(number)),
-                None => keys.remove(key),
-            };
+        self.record_repair(key);
+        Ok(())
+    }
+}
+
+impl DiskBackend {
+    /// Call it before anything reads the state, since no reader expects its records to disappear.
+    pub(crate) fn discard_outdated_state(&self, directory: &Path) -> io::Result<()> {
+        let marker_path = directory.join(OUTDATED_FILE_NAME);
+        if fs::exists(&marker_path)? {
+            tracing::warn!(
+                "discarding the outdated state; the log or a peer's snapshot replaces it"
+            );
+            self.install_generation(self.create_generation()?)?;
+            fs::remove_file(marker_path)?;
+            File::open(directory)?.sync_all()?;
         }
         Ok(())
     }

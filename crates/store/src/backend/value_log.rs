@@ -122,6 +122,19 @@ impl ValueDirectory {
         file.sync_data()
     }
 
+    pub(super) fn read_record(&self, locator: Locator) -> io::Result<StoredRecord> {
+        let mut bytes = vec![0; locator.length as usize];
+        let result = File::open(self.get_segment_path(locator.segment))
+            .and_then(|file| file.read_exact_at(&mut bytes, locator.offset.into()));
+        match result {
+            Err(error) if super::is_transient(&error) => Err(error),
+            result => Ok(StoredRecord {
+                bytes,
+                is_readable: result.is_ok(),
+            }),
+        }
+    }
+
     /// Creates the file durably if it is missing.
     fn open_segment(&self, segment: u32) -> io::Result<File> {
         let path = self.get_segment_path(segment);
@@ -274,6 +287,33 @@ impl ValueWriter {
         }
         self.buffer.clear();
         Ok(())
+    }
+}
+
+/// A record that may be damaged.
+pub(crate) struct StoredRecord {
+    bytes: Vec<u8>,
+    /// Otherwise only its length is known.
+    is_readable: bool,
+}
+
+impl StoredRecord {
+    pub(crate) fn get_intact_value(&self, key: &[u8]) -> Option<&[u8]> {
+        let (checksum, value) = self.bytes.split_at(CHECKSUM_BYTES);
+        (self.is_readable && checksum == compute_checksum(key, value)).then_some(value)
+    }
+
+    pub(crate) fn has_length_of(&self, value: &[u8]) -> bool {
+        self.bytes.len() == CHECKSUM_BYTES + value.len()
+    }
+
+    /// Returns whether the damage has left either the checksum or the bytes of `value`. One in 2^32 other
+    /// values passes too, so it suits only a few candidates.
+    pub(crate) fn confirms_value(&self, key: &[u8], value: &[u8]) -> bool {
+        let (checksum, stored_value) = self.bytes.split_at(CHECKSUM_BYTES);
+        self.is_readable
+            && self.has_length_of(value)
+            && (checksum == compute_checksum(key, value) || stored_value == value)
     }
 }
 

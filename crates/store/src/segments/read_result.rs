@@ -51,6 +51,10 @@ impl<T> SegmentRead<T> {
 }
 
 impl SegmentError {
+    pub(crate) fn get_number(&self) -> u64 {
+        self.number
+    }
+
     /// Returns whether this copy of the file is known to be missing or damaged.
     pub(crate) fn is_loss(&self) -> bool {
         use io::ErrorKind::{InvalidData, NotFound};

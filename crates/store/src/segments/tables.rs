@@ -163,11 +163,16 @@ impl Transaction<'_> {
         sequence: u64,
         access: ArchiveAccess,
     ) -> io::Result<Option<RowLocation>> {
-        (self
-            .list_segments_with(&(sequence..sequence.saturating_add(1)))?
-            .into_iter())
-        .find_map(|record| segments.find_row(record, sequence, access).transpose())
-        .transpose()
+        // The ranges of segments overlap, so one that cannot be read must not hide another's request.
+        let mut result = Ok(None);
+        for record in self.list_segments_with(&(sequence..sequence.saturating_add(1)))? {
+            match segments.find_row(record, sequence, access) {
+                Ok(None) => {}
+                Ok(location) => return Ok(location),
+                Err(error) => result = result.and(Err(error)),
+            }
+        }
+        result
     }
 }
 

@@ -214,10 +214,7 @@ async fn damaged_run_of_a_closed_segment_stops_the_store_and_loses_no_id() {
     let result = run_scrub(&store);
 
     // The store still applies commands until its process has exited.
-    for _ in 0..40 {
-        workload.accept_request(LARGE_PAYLOAD_BYTES);
-        workload.finish_request();
-    }
+    add_finished_requests(&mut workload, 40);
     (0..40).for_each(|_| workload.repeat_request());
     workload.catch_up(&mut store, 1, INCARNATION);
     assert!(!list_records(&mut store).is_empty());
@@ -246,4 +243,292 @@ fn damaged_run_of_a_lost_segment_stays_until_that_is_repaired() {
     }
     assert!(scrub_store(&store).is_empty() && !path.exists());
     workload.compare_with(&store).unwrap();
+}
+
+fn add_finished_requests(workload: &mut Workload, request_count: usize) {
+    for _ in 0..request_count {
+        workload.accept_request(LARGE_PAYLOAD_BYTES);
+        workload.finish_request();
+    }
+}
+
+fn remove_segment_files(directory: &Path, number: u64) {
+    for entry in fs::read_dir(directory.join("segments")).unwrap() {
+        let path = entry.unwrap().path();
+        if (path.to_string_lossy()).contains(&format!("-{number:010}-")) {
+            fs::remove_file(path).unwrap();
+        }
+    }
+}
+
+fn copy_value(source: &Store, target: &Scrubber, key: &[u8]) {
+    let value = Scrubber::new(source).read_value(key).unwrap().unwrap();
+    target.repair_value(key, value).unwrap();
+}
+
+#[test]
+fn closed_segment_is_written_again_if_its_write_failed_or_its_files_are_gone() {
+    let mut workload = Workload::with_segments(2);
+    let (directory, mut store) = workload.create_store(None);
+    let segments_path = directory.path().join("segments");
+    fs::write(&segments_path, "no directory can be created here").unwrap();
+    add_finished_requests(&mut workload, 18);
+    workload.catch_up(&mut store, 10, INCARNATION);
+    workload.compare_with(&store).unwrap();
+    fs::remove_file(&segments_path).unwrap();
+
+    add_finished_requests(&mut workload, 32);
+    workload.catch_up(&mut store, 10, INCARNATION);
+    wait_until(|| list_files(&segments_path, "index").len() == 3);
+    remove_segment_files(directory.path(), 1);
+    add_finished_requests(&mut workload, 16);
+    workload.catch_up(&mut store, 10, INCARNATION);
+    assert_eq!(list_records(&mut store).len(), 2);
+    assert!(scrub_store(&store).is_empty());
+    workload.compare_with(&store).unwrap();
+}
+
+#[test]
+fn command_waits_for_a_lost_index_file_only_while_a_repair_can_come() {
+    let (mut workload, peer_directory) = create_small_store();
+    let directory = write_files(&read_files(peer_directory.path()));
+    remove_segment_files(directory.path(), 0);
+    let peer = Store::open(peer_directory.path()).unwrap();
+    let repeated_request = workload.requests[1].clone();
+    workload.submit_request(repeated_request);
+
+    let mut store = Store::open(directory.path()).unwrap();
+    let (scrubber, command) = (
+        Scrubber::new(&store),
+        workload.log.last().unwrap().0.clone(),
+    );
+    let guard = scrubber.enable_repairs();
+    std::thread::scope(|scope| {
+        let position = create_position(workload.log.len() - 1, INCARNATION);
+        let apply = scope.spawn(|| store.apply_commands(vec![command], position));
+        wait_until(|| !scrubber.list_awaited_keys().is_empty());
+        drop(guard);
+        assert!(apply.join().unwrap().is_err());
+    });
+
+    let (_guard, reader) = (scrubber.enable_repairs(), store.get_reader());
+    std::thread::scope(|scope| {
+        scope.spawn(|| workload.catch_up(&mut store, 1, INCARNATION));
+        wait_until(|| !scrubber.list_awaited_keys().is_empty());
+        assert!(
+            reader
+                .describe_awaited_repair()
+                .unwrap()
+                .contains("segment 0")
+        );
+        copy_value(&peer, &scrubber, &scrubber.list_awaited_keys()[0]);
+    });
+    assert_eq!(reader.describe_awaited_repair(), None);
+}
+
+#[test]
+fn retention_is_limited_to_the_requests_before_a_lost_segment() {
+    let mut workload = Workload::new(6);
+    workload.log.push((Command::RaiseCommandVersion(4), None));
+    add_finished_requests(&mut workload, 90);
+    let [(directory, store), (_peer_directory, mut peer)] =
+        [(); 2].map(|()| workload.create_store(None));
+    remove_segment_files(directory.path(), 1);
+    let reader = store.get_reader();
+    assert_eq!(reader.get_deletable_end_sequence(), 0);
+    assert!(reader.verify_deletable_requests(90).is_err());
+    assert_eq!(reader.get_deletable_end_sequence(), 16);
+
+    let key = list_records(&mut peer)[1].build_index_key();
+    copy_value(&peer, &Scrubber::new(&store), &key);
+    reader.verify_deletable_requests(90).unwrap();
+    assert_eq!(reader.get_deletable_end_sequence(), 90);
+}
+
+#[test]
+fn neither_retention_nor_the_move_passes_a_damaged_value_of_an_earlier_release() {
+    let mut workload = Workload::new(7);
+    workload.log.push((Command::RaiseCommandVersion(3), None));
+    add_finished_requests(&mut workload, 3);
+    workload.log.push((Command::RaiseCommandVersion(4), None));
+    let (directory, store) = workload.create_store(None);
+    let reader = store.get_reader();
+    reader.verify_next_move(0).unwrap();
+    overwrite_value(directory.path(), &workload.requests[1].header.id.0);
+    assert!(reader.verify_next_move(0).is_err());
+    assert!(reader.verify_deletable_requests(3).is_err());
+    assert_eq!(reader.get_deletable_end_sequence(), 1);
+}
+
+#[test]
+fn lost_segment_hides_no_request_of_one_that_overlaps_it() {
+    // The first request finishes last, so its segment spans the sequences of an earlier one.
+    let mut workload = Workload::with_segments(20);
+    workload.pending.push(workload.requests[0].clone());
+    workload.finish_request();
+    workload.accept_request(10);
+    let late_request = workload.pending.remove(0);
+    add_finished_requests(&mut workload, 16);
+    workload.pending.push(late_request.clone());
+    workload.finish_request();
+    add_finished_requests(&mut workload, 48);
+    let (directory, store) = workload.create_store(None);
+    drop(store);
+    remove_segment_files(directory.path(), 1);
+    let reader = Store::open(directory.path()).unwrap().get_reader();
+    assert!(reader.get_request(&workload.requests[0].header.id).is_err());
+    assert!(
+        reader
+            .get_request(&late_request.header.id)
+            .unwrap()
+            .is_some()
+    );
+}
+
+#[test]
+fn peer_proves_only_the_deletions_that_it_has_applied_and_an_outdated_state_is_replaced() {
+    let (mut workload, directory) = create_small_store();
+    let (_peer_directory, mut peer) = workload.create_store(None);
+    let key = list_records(&mut peer)[0].build_index_key();
+    let is_deleted = |store: &Store| {
+        let query = frostproof_store::ValueQuery::Deletion(&key).build_key();
+        Scrubber::new(store).read_value(&query).unwrap().is_some()
+    };
+    assert!(!is_deleted(&peer) && !is_deleted(&open_store().1));
+    workload.prune_requests(u64::MAX);
+    workload.catch_up(&mut peer, 10, INCARNATION);
+    assert!(is_deleted(&peer));
+
+    remove_segment_files(directory.path(), 0);
+    Scrubber::mark_outdated(directory.path()).unwrap();
+    let mut store = Store::open(directory.path()).unwrap();
+    assert_eq!(store.get_applied_position().unwrap(), None);
+    transfer_snapshot(&mut peer, &mut store, usize::MAX);
+    workload
+        .compare_with(&reopen_store(store, directory.path()))
+        .unwrap();
+}
+
+/// Overwrites the first record of the value log that contains `pattern` at its start, and its checksum.
+fn overwrite_value(directory: &Path, pattern: &[u8]) {
+    let path = directory.join("generation-0/values/0000000000");
+    let mut content = fs::read(&path).unwrap();
+    let offset = (content
+        .windows(pattern.len())
+        .position(|bytes| bytes == pattern))
+    .unwrap();
+    content[offset - 4..offset + pattern.len()].fill(0);
+    fs::write(path, content).unwrap();
+}
+
+#[test]
+fn running_store_repairs_a_recent_request_from_memory() {
+    let workload = Workload::with_segments(3);
+    let (directory, store) = workload.create_store(None);
+    overwrite_value(directory.path(), &workload.requests[1].header.id.0);
+    let scrubber = Scrubber::new(&store);
+    let keys = scrubber.verify_values(0).unwrap().unwrap().damaged_keys;
+    assert!(keys.len() == 1 && scrubber.repair_locally(&keys[0]).unwrap());
+    drop(scrubber);
+    workload
+        .compare_with(&reopen_store(store, directory.path()))
+        .unwrap();
+}
+
+/// Searches the entries of `workload` from `first_index` on, and returns how many values stay damaged.
+fn repair_from_log(store: &Store, workload: &Workload, first_index: u64) -> usize {
+    let read_entries = |index: u64| {
+        let entries = (0..)
+            .zip(&workload.log)
+            .skip(index.max(first_index) as usize)
+            .take(7);
+        Ok(entries
+            .map(|(index, (command, _))| (index, vec![command.encode()]))
+            .collect())
+    };
+    let scrubber = Scrubber::new(store);
+    (scrubber.repair_from_log(&scrubber.list_awaited_keys(), read_entries)).unwrap();
+    scrubber.list_awaited_keys().len()
+}
+
+fn create_small_requests(request_count: usize) -> Workload {
+    let mut workload = Workload::new(8);
+    workload.log.push((Command::RaiseCommandVersion(4), None));
+    for _ in 0..request_count {
+        workload.accept_request(20);
+        workload.finish_request();
+    }
+    workload
+}
+
+#[test]
+fn log_repairs_recent_requests_whose_records_are_all_overwritten() {
+    let mut workload = create_small_requests(30);
+    let (directory, store) = workload.create_store(None);
+    drop(store);
+    let path = directory.path().join("generation-0/values/0000000000");
+    fs::write(&path, vec![0; fs::metadata(&path).unwrap().len() as usize]).unwrap();
+    let mut store = Store::open(directory.path()).unwrap();
+    assert!(
+        store
+            .get_reader()
+            .may_contain_request(&workload.requests[0].header.id)
+    );
+    // Entries that the store has not applied are no candidates.
+    add_finished_requests(&mut workload, 1);
+    assert_eq!(
+        repair_from_log(&store, &workload, 1),
+        90,
+        "a purged log proves no first request"
+    );
+    assert_eq!(repair_from_log(&store, &workload, 0), 0);
+    workload.catch_up(&mut store, 1, INCARNATION);
+    workload.compare_with(&store).unwrap();
+}
+
+#[test]
+fn log_yields_no_value_of_a_command_that_took_no_effect() {
+    let mut workload = create_small_requests(2);
+    workload.accept_request(20);
+    let (request, accept_index) = (workload.requests[2].clone(), workload.log.len() as u64 - 1);
+    // Each has the length of the value that was stored.
+    workload.submit_request(create_request(&request.header.group, "2", &[9; 20]));
+    let outcomes = [1, 2].map(|byte| create_finish(&request, byte));
+    workload.push_command(outcomes[0].clone());
+    workload.push_command(outcomes[1].clone());
+    workload.accept_request(20);
+    let Command::Finish { outcome, .. } = &outcomes[0] else {
+        panic!("expected a Finish");
+    };
+    for pattern in [
+        request.header.id.0.to_vec(),
+        borsh::to_vec(outcome).unwrap(),
+    ] {
+        let (directory, store) = workload.create_store(None);
+        drop(store);
+        let files = read_files(directory.path());
+        overwrite_value(directory.path(), &pattern);
+        let store = Store::open(directory.path()).unwrap();
+        for first_index in [0, accept_index + 1, accept_index + 3] {
+            assert_eq!(
+                repair_from_log(&store, &workload, first_index),
+                1,
+                "{first_index}"
+            );
+        }
+
+        // With one flipped bit, the checksum tells the two apart.
+        let (mut files, path) = (files, Path::new("generation-0/values/0000000000"));
+        let content = files.get_mut(path).unwrap();
+        let offset = content
+            .windows(pattern.len())
+            .position(|bytes| bytes == pattern);
+        content[offset.unwrap()] ^= 1;
+        let directory = write_files(&files);
+        let store = Store::open(directory.path()).unwrap();
+        assert_eq!(repair_from_log(&store, &workload, 0), 0);
+        workload
+            .compare_with(&reopen_store(store, directory.path()))
+            .unwrap();
+    }
 }

@@ -4,13 +4,15 @@ use std::{fs, os::unix::fs::FileExt, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use frostproof::cluster::NodeRole;
+use frostproof_gateway::{Config, repair_segments, write_backup};
 use frostproof_lab::{
     directory::Topology,
     harness::{WAIT_TIMEOUT, wait_until},
     http::create_client_builder,
 };
 use frostproof_protocol::RequestId;
-use frostproof_store::Store;
+use frostproof_replication::{SnapshotSource, StateMachine};
+use frostproof_store::{Command, Request, RequestHeader, Store};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -56,7 +58,8 @@ async fn fill_segments(cluster: &FaultCluster, name: &str) -> Result<Vec<Request
         let payload = index
             .to_string()
             .repeat(if index < 2 { 1 } else { 5 << 20 });
-        let request = create_request("group-0", &payload);
+        let mut request = create_request("group-0", &payload);
+        request.idempotency_key = index.to_string();
         ids.push(cluster.client.submit(&request, WAIT_TIMEOUT).await?);
         if index != 1 {
             cluster.client.cancel_request(&ids[index]).await?;
@@ -91,26 +94,42 @@ async fn damage_first_segment(cluster: &FaultCluster, name: &str) -> Result<Path
     Ok(directory)
 }
 
-/// Restarts the gateway. Returns true once it lists requests, and false if it exits and logs `expected_cause`.
-async fn try_restart(cluster: &FaultCluster, index: usize, expected_cause: &str) -> Result<bool> {
+/// Restarts the gateway, and fails if it exits before it lists requests.
+async fn restart_until_serving(cluster: &FaultCluster, index: usize) -> Result<()> {
     let (name, client) = (format!("gateway-{index}"), create_client_builder().build()?);
     cluster.restart_node(&name)?;
     let url = format!("{}/v1/requests", cluster.cluster.gateway_urls[index]);
-    let get_result = async || {
-        if cluster.poll_exit()?.is_some() {
-            return Ok(Some(false));
-        }
+    let is_serving = async || {
+        ensure!(
+            cluster.poll_exit()?.is_none(),
+            "{}",
+            cluster.read_log(&name)?
+        );
         let response = client
             .get(&url)
             .bearer_auth(&cluster.cluster.token)
             .send()
             .await;
-        Ok((response.is_ok_and(|response| response.status() == 200)).then_some(true))
+        Ok((response.is_ok_and(|response| response.status() == 200)).then_some(()))
     };
-    let is_serving = wait_until("the gateway serves or has exited", get_result).await?;
-    let log = cluster.read_log(&name)?;
-    ensure!(is_serving || log.contains(expected_cause), "{log}");
-    Ok(is_serving)
+    wait_until("the gateway serves", is_serving).await
+}
+
+async fn start_single_gateway() -> FaultCluster {
+    let topology = Topology {
+        gateways: 1,
+        ..Topology::default()
+    };
+    FaultCluster::start_with(FaultOptions {
+        topology,
+        ..FaultOptions::default()
+    })
+    .await
+}
+
+async fn wait_for_log(cluster: &FaultCluster, name: &str, expected: &str) -> Result<()> {
+    let is_logged = async || Ok(cluster.read_log(name)?.contains(expected).then_some(()));
+    wait_until(&format!("{name} logs {expected:?}"), is_logged).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -134,23 +153,110 @@ async fn gateway_with_damage_in_both_files_of_a_segment_gets_them_from_a_peer() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the gateway has exited")]
-async fn known_issue_k28_gateway_exits_on_a_damaged_segment_that_its_peers_have_deleted() {
-    let run_cluster = async {
-        let cluster = FaultCluster::start().await;
-        let ids = fill_segments(&cluster, "gateway-2").await?;
-        damage_first_segment(&cluster, "gateway-2").await?;
-        cluster.client.cancel_request(&ids[1]).await?;
-        cluster.client.set_retention(Some(1)).await?;
-        for name in ["gateway-0", "gateway-1"] {
-            wait_for_deletion(&cluster, name, &ids[2]).await?;
-        }
-        try_restart(&cluster, 2, "a command needs a damaged index file").await
+async fn gateway_replaces_its_state_if_its_peers_have_deleted_a_damaged_segment() -> Result<()> {
+    let cluster = FaultCluster::start().await;
+    let ids = fill_segments(&cluster, "gateway-2").await?;
+    damage_first_segment(&cluster, "gateway-2").await?;
+    cluster.client.cancel_request(&ids[1]).await?;
+    cluster.client.set_retention(Some(1)).await?;
+    for name in ["gateway-0", "gateway-1"] {
+        wait_for_deletion(&cluster, name, &ids[2]).await?;
+    }
+    restart_until_serving(&cluster, 2).await?;
+    // The tombstone comes from the segment.
+    wait_for_deletion(&cluster, "gateway-2", &ids[2]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_segment_of_the_only_gateway_stops_no_command_and_is_repaired_without_apply()
+-> Result<()> {
+    let (cluster, name) = (start_single_gateway().await, "gateway-0");
+    let config = Config::load(&cluster.cluster.get_node(name)?.config)?;
+    let ids = fill_segments(&cluster, name).await?;
+    let backup_path = cluster.cluster.directory.join("backup");
+    write_backup(&config, &backup_path).await?;
+    let directory = damage_first_segment(&cluster, name).await?;
+    cluster.restart_node(name)?;
+    wait_for_statement(&cluster, name, &ids[5]).await?;
+    let stop_gateway = async || {
+        cluster.supervise(|supervisor| supervisor.send_signal(name, Signal::TERM))?;
+        ensure!(cluster.wait_for_exit(name).await?.success());
+        Ok(())
     };
-    assert!(
-        run_cluster.await.unwrap(),
-        "known issue: the gateway has exited"
+
+    let url = &cluster.cluster.gateway_urls[0];
+    let response = (create_client_builder().build()?)
+        .post(format!("{url}/v1/groups/group-0/requests"))
+        .bearer_auth(&cluster.cluster.token)
+        .header("Idempotency-Key", "0")
+        .header("Content-Type", "application/json")
+        .body(serde_json::to_vec(
+            &create_request("group-0", "0").statement,
+        )?)
+        .send()
+        .await?;
+    let (status, body) = (response.status(), response.text().await?);
+    ensure!(
+        status == 503 && body.contains("segment 0"),
+        "{status}: {body}"
     );
+    cluster.client.set_retention(Some(1)).await?;
+    wait_for_log(&cluster, name, "retention cannot pass this damage").await?;
+    (cluster
+        .client
+        .submit(&create_request("group-0", "later"), WAIT_TIMEOUT))
+    .await?;
+    let log = cluster.read_log(name)?;
+    ensure!(!log.contains("applying no command"), "{log}");
+
+    // Without the term index, every command needs the segment.
+    stop_gateway().await?;
+    fs::remove_dir_all(directory.join("terms"))?;
+    cluster.restart_node(name)?;
+    wait_for_log(&cluster, name, "applying no command").await?;
+    stop_gateway().await?;
+    cluster.restart_node(name)?;
+    let repair = async || Ok(repair_segments(&config, &backup_path, &[]).await.ok());
+    assert_eq!(
+        wait_until("the repair succeeds", repair)
+            .await?
+            .repaired_count,
+        1
+    );
+    wait_for_deletion(&cluster, name, &ids[0]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gateway_with_an_extra_request_exits_and_its_peers_go_on() -> Result<()> {
+    let (cluster, name) = (FaultCluster::start().await, "gateway-2");
+    cluster.sign_release("group-0", 1).await?;
+    let mut store = Store::open(&stop_gateway(&cluster, name, 1).await?)?;
+    let reader = store.get_reader();
+    let request = Request {
+        header: RequestHeader {
+            id: RequestId([7; 16]),
+            ..reader
+                .get_request_by_sequence(0)?
+                .context("no request")?
+                .header
+        },
+        statement: reader.get_statement(0)?.context("no statement")?,
+    };
+    let position = store
+        .get_applied_position()?
+        .context("nothing is applied")?;
+    store.apply_commands(vec![Command::Submit(request.into())], position)?;
+    store.create_snapshot()?.persist()?;
+    drop((store, reader));
+
+    cluster.sign_release("group-0", 1).await?;
+    cluster.restart_node(name)?;
+    let (status, log) = (cluster.wait_for_exit(name).await?, cluster.read_log(name)?);
+    ensure!(
+        status.code() == Some(1) && log.contains("its state has diverged"),
+        "{log}"
+    );
+    cluster.sign_release("group-0", 1).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -178,23 +284,11 @@ async fn gateway_that_waits_for_a_copy_names_the_damage() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the gateway has exited")]
-async fn known_issue_k18_gateway_without_peers_exits_on_a_damaged_request_that_its_log_still_has() {
-    let run_cluster = async {
-        let topology = Topology {
-            gateways: 1,
-            ..Topology::default()
-        };
-        let cluster = FaultCluster::start_with(FaultOptions {
-            topology,
-            ..FaultOptions::default()
-        })
-        .await;
-        damage_recent_request(&cluster, "gateway-0").await?;
-        try_restart(&cluster, 0, "and no peer has supplied them").await
-    };
-    assert!(
-        run_cluster.await.unwrap(),
-        "known issue: the gateway has exited"
-    );
+async fn gateway_without_peers_repairs_a_damaged_request_from_its_log() -> Result<()> {
+    let cluster = start_single_gateway().await;
+    damage_recent_request(&cluster, "gateway-0").await?;
+    restart_until_serving(&cluster, 0).await?;
+    let data_dir = &cluster.cluster.get_node("gateway-0")?.data_dir;
+    ensure!(find_first_payload(data_dir)?.is_some());
+    Ok(())
 }

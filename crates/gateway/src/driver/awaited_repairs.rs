@@ -1,0 +1,113 @@
+//! Obtains the values without which the store applies no command.
+
+use std::{io, time::Duration};
+
+use bytes::Bytes;
+use frostproof_replication::{RepairError, Replica};
+use frostproof_store::{Scrubber, ValueQuery};
+use futures::{StreamExt, stream};
+use tokio::{
+    runtime::Handle,
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
+
+use super::scrub::ScrubTask;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const REPAIRS_IN_FLIGHT: usize = 8;
+/// A peer that has not applied a deletion yet has this long to supply its copy.
+const DELETION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Why no copy of an awaited value will arrive.
+pub(super) enum Unrepairable {
+    /// Retention has deleted it at a peer, whose state thus replaces everything that this one has applied.
+    DeletedAtPeer,
+    /// This many are of recent requests, which no backup's segment has, and this gateway has no peer.
+    OnlyCopy(usize),
+}
+
+impl ScrubTask {
+    pub(super) async fn repair_awaited_values(self) -> Unrepairable {
+        tokio::select! {
+            value_count = self.repair_until_loss() => Unrepairable::OnlyCopy(value_count),
+            () = wait_for_deletion(&self.scrubber, &self.replica) => Unrepairable::DeletedAtPeer,
+        }
+    }
+
+    async fn repair_until_loss(&self) -> usize {
+        let (mut interval, mut searched_keys) = (CHECK_INTERVAL, Vec::new());
+        loop {
+            let keys = self.scrubber.list_awaited_keys();
+            if keys.is_empty() {
+                interval = CHECK_INTERVAL;
+                sleep(interval).await;
+                continue;
+            }
+            self.damaged_values.set(keys.len() as i64);
+            let mut repairs = stream::iter(keys)
+                .map(async |key| (key.clone(), self.repair_value(key).await))
+                .buffer_unordered(REPAIRS_IN_FLIGHT);
+            let (mut failure_count, mut lost_keys) = (0, Vec::new());
+            while let Some((key, result)) = repairs.next().await {
+                failure_count += i64::from(result.is_err());
+                if matches!(result, Err(RepairError::NoCopy)) && Scrubber::is_request_key(&key) {
+                    lost_keys.push(key);
+                }
+            }
+            self.damaged_values.set(failure_count);
+            lost_keys.sort();
+            if lost_keys
+                .iter()
+                .any(|key| searched_keys.binary_search(key).is_err())
+            {
+                match self.repair_from_log(lost_keys.clone()).await {
+                    Ok(()) => searched_keys = lost_keys,
+                    Err(error) => {
+                        tracing::error!(%error, "cannot search the log for the damaged values")
+                    }
+                }
+            } else if !lost_keys.is_empty() && !self.replica.has_peers() {
+                return lost_keys.len();
+            }
+            sleep(interval).await;
+            interval = MAX_RETRY_INTERVAL.min(interval * 3 / 2);
+        }
+    }
+
+    async fn repair_from_log(&self, keys: Vec<Bytes>) -> io::Result<()> {
+        let (scrubber, replica, runtime) = (
+            self.scrubber.clone(),
+            self.replica.clone(),
+            Handle::current(),
+        );
+        let read_entries = move |index| runtime.block_on(replica.read_logged_commands(index));
+        let repaired_count =
+            spawn_blocking(move || scrubber.repair_from_log(&keys, read_entries)).await??;
+        if repaired_count > 0 {
+            self.repaired_values.inc_by(repaired_count as u64);
+            tracing::warn!(
+                repaired_count,
+                "replaced damaged values from the log; check this disk"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Returns once a peer has deleted a value that stays awaited. The first key suffices: retention deletes in
+/// the order of the keys of each kind, and a repaired key makes room for the next.
+async fn wait_for_deletion(scrubber: &Scrubber, replica: &Replica) {
+    let find_first_key = || scrubber.list_awaited_keys().into_iter().next();
+    loop {
+        let key = find_first_key();
+        sleep(DELETION_CHECK_INTERVAL).await;
+        if let Some(key) = key.filter(|key| find_first_key().as_ref() == Some(key)) {
+            let has_deletion = replica.has_peer_value(ValueQuery::Deletion(&key).build_key());
+            if timeout(MAX_RETRY_INTERVAL, has_deletion).await == Ok(true) {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Values of the applied state that a replica copies from its peers, or compares with theirs.
+
+use std::fs;
+
+use bytes::Bytes;
+use frostproof_replication::{RepairError, ValueComparison};
+
+use crate::cluster::{Cluster, limit_duration};
+use crate::support::{FILE_KEY, get_node_directory};
+
+fn write_file(cluster: &Cluster, node_index: usize, name: &str, content: &str) {
+    fs::write(
+        get_node_directory(&cluster.configs[node_index]).join(name),
+        content,
+    )
+    .unwrap();
+}
+
+/// Repeats the repair at replica 2 while a link is not connected yet.
+async fn repair_value(cluster: &Cluster) -> Result<(), RepairError> {
+    let repeat_repair = async {
+        loop {
+            match cluster
+                .get_replica(2)
+                .repair_value(Bytes::from(FILE_KEY))
+                .await
+            {
+                Err(RepairError::Unavailable(_)) => {
+                    tokio::time::sleep(std::time::Duration::from_millis(10)).await
+                }
+                result => break result,
+            }
+        }
+    };
+    limit_duration("repair", repeat_repair).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repair_passes_a_blocked_peer_and_tells_a_lost_value_from_an_unreachable_one() {
+    let mut cluster = Cluster::launch(3).await;
+    assert!(matches!(
+        repair_value(&cluster).await,
+        Err(RepairError::NoCopy)
+    ));
+
+    write_file(&cluster, 0, "blocked-values", "");
+    write_file(&cluster, 1, FILE_KEY, "intact");
+    let result = repair_value(&cluster).await;
+    fs::remove_file(get_node_directory(&cluster.configs[0]).join("blocked-values")).unwrap();
+    result.unwrap();
+    let path = get_node_directory(&cluster.configs[2]).join(FILE_KEY);
+    assert_eq!(fs::read(path).unwrap(), b"intact");
+
+    cluster.crash_node(1).await;
+    let result = cluster
+        .get_replica(2)
+        .repair_value(Bytes::from(FILE_KEY))
+        .await;
+    assert!(matches!(result, Err(RepairError::Unavailable(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_replica_that_a_majority_contradicts_has_a_different_value() {
+    let cluster = Cluster::launch(3).await;
+    let compare_value = async |node_index| {
+        let repeat_comparison = async {
+            loop {
+                match cluster
+                    .get_replica(node_index)
+                    .compare_value(Bytes::from(FILE_KEY))
+                    .await
+                {
+                    ValueComparison::Undecided => {
+                        tokio::time::sleep(std::time::Duration::from_millis(10)).await
+                    }
+                    comparison => break comparison,
+                }
+            }
+        };
+        limit_duration("comparison", repeat_comparison).await
+    };
+    write_file(&cluster, 0, FILE_KEY, "first");
+    write_file(&cluster, 2, FILE_KEY, "second");
+    assert_eq!(compare_value(0).await, ValueComparison::Absent);
+    write_file(&cluster, 1, FILE_KEY, "first");
+    assert_eq!(compare_value(0).await, ValueComparison::Equal);
+    assert_eq!(compare_value(2).await, ValueComparison::Different);
+}

@@ -1,0 +1,44 @@
+# Commands that need a damaged file
+
+`Accept` must know whether its id is stored, and `PruneExpired` needs the tombstones of what it deletes. Both read a segment's index file. When every replica had lost one, a committed command stopped them all for good.
+
+## Applying without the file
+
+| option | why not |
+| --- | --- |
+| Decide from the term index alone | It holds 56 bits of an id, and a caller can find two keys that collide in 2^28 steps. A replica with the file and one without it would then diverge. |
+| Keep the ids and tombstones in the tree | That is the storage of 0.3.0, whose growth the segments ended. |
+| Delete a lost segment without its tombstones | A refused key could sign. It needs an operator's consent and a new command, and was not built. Retention waits at a segment of which no gateway and no backup has either file. |
+
+So the proposer checks, and `apply` waits for what slips through.
+
+## The proposer's check
+
+Stopping retention at *known* damage is not enough: after a start, the first tick races the first listing of the files. So the timekeeper needs a positive result, `get_deletable_end_sequence`.
+Reading the files in the timekeeper would put disk reads on the leader's one thread. A task verifies them two ticks ahead instead, so deletions are not delayed.
+It reads whole files and not the block cache, which would hide a file that the followers need. It runs on followers too, which then find their own damage while the peers still have a copy.
+
+## No timeout
+
+The wait ended after 20 s, whatever the size of the file and the speed of the link. An exit helps nobody: the next start applies the same command, and the copy arrives through the running process.
+A waiting gateway looks to its peers like one with a blocked disk, which the failover already handles. A guard ties the wait to the repair task, so that a shutdown and an offline restore fail at once.
+
+## A value that the peers have deleted (K28)
+
+Keeping deleted files until every gateway has applied the deletion would let a dead gateway suspend retention. Installing a snapshot in the running process needs the lock that the waiting `apply` holds.
+Replacing the state under a running maintenance is dangerous: a pass that had read the old count of segments would take all of them for deleted. So the gateway writes a marker and restarts, and the start installs an empty state.
+Only a peer's positive answer causes that, never its silence. That peer has applied more than this gateway, so it has all that this one has acknowledged.
+
+## A recent request without a peer (K18)
+
+The log holds the value, but not whether its command took effect. The first idea was to try every logged value against the record's CRC-32. With 600,000 submissions in the log and 10,000 damaged records, about one wrong value would pass,
+and a lost sector takes the checksum with it. So the order of the log selects the candidate: between the submissions of two intact neighbors lie those of the damaged requests. If their counts are equal, that is a proof.
+Otherwise the checksum must confirm one of at most two candidates. A statement is proven by the hash in its header, and an outcome by being the only one after its submission, unless a tick can have refused the request for its job's expiry.
+
+What remains needs a backup: a request that is older than the log, or an overwritten record beside a rejected submission or a second outcome. There the gateway cannot tell, and exits.
+
+## A gateway that has already diverged
+
+A gateway of 0.4.0 that lost a run may have stored an id twice, and an upgrade does not undo that. Searching the own store for a repeated id would also stop a sole gateway, and every cluster that was restored from one.
+Treating a `FinishAt` with an unexpected sequence as damage would let a diverged leader stop its healthy followers. So each start compares the newest header with the voters', and only a majority's other value stops the gateway.
+A gateway whose extra request is the newest of all is found with the next request.
