@@ -17,6 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from frostproof import (
     Client,
     ClientTimeoutError,
+    IncompleteListError,
     InvalidResponseError,
     InvalidSignatureError,
     RawStatement,
@@ -598,3 +599,18 @@ def test_follower_resolves_the_end_of_the_feed_without_a_wait(start_server):
     with Client(f"http://127.0.0.1:{server.server_port}", "token") as client:
         assert next(client.list_events("end", follow=True)).cursor == "8"
     assert len(server.calls) == 2
+
+
+@pytest.mark.usefixtures("long_probe_timeout")
+def test_listing_yields_later_pages_before_it_raises_for_lost_requests(start_server):
+    [request] = create_signed_response()[2]["results"]
+    server = start_server(
+        (200, {}, {"items": [], "next_cursor": "5", "lost_items": [{"id": "1" * 32}]}),
+        (200, {}, {"items": [request], "next_cursor": None}),
+    )
+    with Client([f"http://127.0.0.1:{server.server_port}"], "token") as client:
+        requests = client.list_requests()
+        assert next(requests).id == request["id"]
+        with pytest.raises(IncompleteListError) as error:
+            next(requests)
+    assert error.value.lost_ids == ["1" * 32]

@@ -14,6 +14,17 @@ pub struct Page<T> {
     pub items: Vec<T>,
     /// `None` on the last page.
     pub next_cursor: Option<String>,
+    /// A page of requests is incomplete unless this is empty.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_items: Vec<LostRequest>,
+}
+
+/// A request that may match a listing, and whose segment every gateway has lost. Both fields are `None`
+/// if the segment's index file is lost too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostRequest {
+    pub id: Option<RequestId>,
+    pub statement_hash: Option<Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

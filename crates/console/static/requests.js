@@ -12,7 +12,7 @@ import { createStateBadge, STATE_CLASS_NAMES } from "./request.js";
 
 const PAGE_SIZE = 25;
 
-/** @typedef {{items: SigningRequest[], next_cursor: ?string}} Page */
+/** @typedef {{items: SigningRequest[], next_cursor: ?string, lost_items?: unknown[]}} Page */
 
 /**
  * Loads the view again even if the URL stays the same.
@@ -85,7 +85,9 @@ export function createRequestsView(_state, parameters) {
       if (previousPage) page = { ...previousPage, items: await Promise.all(previousPage.items.map(refreshRequest)) };
       // The gateway bounds the work of one call, so a page before the last may be empty.
       while (isCurrent() && page.items.length === 0 && page.next_cursor !== null) {
+        const earlierLostItems = page.lost_items ?? [];
         page = await fetchJson(["requests"], { ...query, cursor: page.next_cursor, limit: `${PAGE_SIZE}` });
+        page.lost_items = earlierLostItems.concat(page.lost_items ?? []);
       }
     } catch (error) {
       if (isCurrent()) clear();
@@ -96,6 +98,7 @@ export function createRequestsView(_state, parameters) {
     updateChildren(results,
       createTable(["Id", "Group", "State", "Idempotency key", "Release", "Token name", "Accepted", "Latency", "Attempts"], page.items.map(createCells),
         query.release === query.release.trim() ? "None." : "None. The release that you searched for begins or ends with a space."),
+      page.lost_items?.length ? createNote(`Incomplete: the gateways have lost ${formatCount(page.lost_items.length)} requests that may match.`) : "",
       createBlock("controls",
         createElement("button", { onclick: () => showQuery(query) }, "Refresh"),
         page.next_cursor ? createLink("Older", "requests", { ...query, cursor: page.next_cursor }) : ""));

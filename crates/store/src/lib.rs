@@ -34,6 +34,7 @@ mod keys;
 mod listing;
 mod load_table;
 mod log_search;
+mod lost_segments;
 mod outcome_watch;
 mod packed_commands;
 mod publisher_index;

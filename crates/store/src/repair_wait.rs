@@ -12,7 +12,10 @@ use std::{
 
 use bytes::Bytes;
 
-use crate::{SegmentError, StoreReader, backend::create_corruption_error, segments::parts::Part};
+use crate::{
+    SegmentError, StoreReader, backend::create_corruption_error, lost_segments::LostSegments,
+    segments::parts::Part,
+};
 
 /// For causes that end without a repair, such as a full disk. The interval doubles between these.
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -35,6 +38,7 @@ pub(crate) struct RepairState {
     blocker: Option<Blocker>,
     /// Retention can delete the requests below it without a damaged file or value.
     pub(crate) deletable_end_sequence: u64,
+    pub(crate) lost_segments: LostSegments,
 }
 
 /// What the running command waits for.

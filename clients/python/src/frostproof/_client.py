@@ -12,6 +12,7 @@ from typing import Literal
 from ._batch import StopCheck, submit_requests
 from ._errors import (
     FrostproofError,
+    IncompleteListError,
     InvalidResponseError,
     InvalidSignatureError,
     RefusedError,
@@ -341,13 +342,17 @@ class Client:
         self, model: type[Page[BodyT]], collection: str, **filters: str | None
     ) -> Iterator[BodyT]:
         cursor = None
+        lost_ids: list[str | None] = []
         while True:
             query = {**filters, "limit": str(_PAGE_ITEM_COUNT), "cursor": cursor}
             page = parse_body(model, self._execute_call(Call("GET", [collection], query)))
             yield from page.items
+            lost_ids += (lost.id for lost in page.lost_items)
             cursor = page.next_cursor
             if cursor is None:
-                return
+                break
+        if lost_ids:
+            raise IncompleteListError(lost_ids)
 
 
 def _parse_request_status(request_id: str, content: bytes) -> RequestStatus:

@@ -52,6 +52,18 @@ class IdTokenError(FrostproofError):
     """The CI provider refuses to issue an ID token to this job."""
 
 
+class IncompleteListError(FrostproofError):
+    """A listing has yielded all that it can read, and the gateways have lost other requests."""
+
+    def __init__(self, lost_ids: list[str | None]) -> None:
+        super().__init__(lost_ids)
+        self.lost_ids = lost_ids
+        """Of the requests that may match. `None` stands for one whose id is lost too."""
+
+    def __str__(self) -> str:
+        return f"the gateways have lost {len(self.lost_ids)} requests that may match"
+
+
 class InvalidResponseError(FrostproofError):
     """A response does not have the form that the API specifies."""
 

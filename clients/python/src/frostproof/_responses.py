@@ -23,8 +23,13 @@ def parse_body(model: type[BodyT], content: bytes) -> BodyT:
         raise InvalidResponseError(f"{location}: {first_error['msg']}") from None
 
 
+class LostRequest(ResponseBody):
+    id: str | None = None
+
+
 class Page(ResponseBody, Generic[BodyT]):
     items: list[BodyT]
+    lost_items: list[LostRequest] = Field(default_factory=list)
     next_cursor: str | None = None
 
 

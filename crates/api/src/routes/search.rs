@@ -76,12 +76,31 @@ struct ListedRequest {
     subjects: Option<SubjectList>,
 }
 
+#[derive(Serialize, ToSchema)]
+struct RequestPage {
+    #[serde(flatten)]
+    page: Page<ListedRequest>,
+    /// Present if the page is incomplete: the requests that may match, and whose segment every gateway has lost.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(required = false)]
+    lost_items: Vec<LostRequest>,
+}
+
+/// Both fields are null if the segment's index file is lost too.
+#[derive(Serialize, ToSchema)]
+struct LostRequest {
+    #[schema(value_type = Option<String>, required)]
+    id: Option<RequestId>,
+    #[schema(value_type = Option<String>, required)]
+    statement_hash: Option<Hash>,
+}
+
 /// List or search requests, newest first
 ///
-/// A request must match each parameter. No request matches only if no page has one, up to the page whose `next_cursor` is null.
+/// A request must match each parameter. No request matches only if no page has one or has `lost_items`, up to the page whose `next_cursor` is null.
 #[utoipa::path(
     get, path = "/v1/requests", tag = "requests", params(ListQuery),
-    responses((status = 200, description = "Requests in the token's scope", body = Page<ListedRequest>), (status = 403), (status = 404)),
+    responses((status = 200, description = "Requests in the token's scope", body = RequestPage), (status = 403), (status = 404)),
 )]
 pub(super) async fn list_requests(
     State(state): State<Arc<LocalState>>,
@@ -154,9 +173,16 @@ pub(super) async fn list_requests(
                 ),
             })
         });
-        Ok(Json(Page {
-            items: items.collect::<Result<_, Problem>>()?,
-            next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),
+        let lost_items = page.lost_items.iter().map(|summary| LostRequest {
+            id: summary.as_ref().map(|summary| summary.id),
+            statement_hash: summary.as_ref().map(|summary| summary.statement_hash),
+        });
+        Ok(Json(RequestPage {
+            page: Page {
+                items: items.collect::<Result<_, Problem>>()?,
+                next_cursor: page.next_cursor.map(|cursor| cursor.to_string()),
+            },
+            lost_items: lost_items.collect(),
         }))
     };
     jobs.build_request_list(token_hash, &reader, build_page)

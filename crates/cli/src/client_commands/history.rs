@@ -198,6 +198,15 @@ async fn export_requests(
     let (mut cursor, mut newest_id) = (None, None);
     loop {
         let page = client.list_requests(&filter, cursor.as_deref()).await?;
+        for lost in page.lost_items {
+            // Its outcome is unknown. Without it, the check would report its statement as bypassing the registry.
+            file.write_line(&RegistryEntry {
+                statement_hash: (lost.statement_hash).context(
+                    "the gateways have lost both files of a segment; repair it from a backup",
+                )?,
+                state: RegistryState::Unfinished,
+            })?;
+        }
         for request in page.items {
             if first_pass == Some(&Some(request.id)) {
                 return Ok(newest_id);

@@ -1,6 +1,6 @@
 //! `frostproof requests`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use frostproof_client::{RequestFilter, RequestState, RequestStatus};
 use frostproof_protocol::{Name, RequestId};
@@ -77,10 +77,11 @@ impl Arguments {
             since: self.since.map(|time| time.to_string()),
             until: self.until.map(|time| time.to_string()),
         };
-        let (mut requests, mut cursor) = (Vec::new(), None);
+        let (mut requests, mut lost_items, mut cursor) = (Vec::new(), Vec::new(), None);
         loop {
             let page = client.list_requests(&filter, cursor.as_deref()).await?;
             requests.extend(page.items);
+            lost_items.extend(page.lost_items);
             cursor = page.next_cursor;
             if cursor.is_none() || requests.len() > self.limit {
                 break;
@@ -88,16 +89,22 @@ impl Arguments {
         }
         let is_truncated = requests.len() > self.limit;
         requests.truncate(self.limit);
-        self.output.print_result(
-            &json!({"items": requests, "truncated": is_truncated}),
-            || format_listing(&requests),
-        )?;
+        let mut result = json!({"items": requests, "truncated": is_truncated});
+        if !lost_items.is_empty() {
+            result["lost_items"] = json!(lost_items);
+        }
+        (self.output).print_result(&result, || format_listing(&requests))?;
         if is_truncated {
             print_diagnostic(&format!(
                 "More than {} requests match. Raise --limit to list more.",
                 self.limit
             ));
         }
+        ensure!(
+            lost_items.is_empty(),
+            "the list is incomplete: the gateways have lost {} requests that may match",
+            lost_items.len()
+        );
         Ok(())
     }
 }

@@ -15,6 +15,7 @@ mod history;
 mod library;
 mod lists;
 mod lookups;
+mod lost_segments;
 mod publishers;
 mod reruns;
 mod signing;

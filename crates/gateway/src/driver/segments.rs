@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use frostproof_replication::Replica;
+use frostproof_replication::{RepairError, Replica};
 use frostproof_store::{Command, SegmentMaintenance, StoreReader};
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
@@ -286,15 +286,19 @@ impl SegmentTasks {
 
     /// Returns the number of files that stay damaged.
     async fn repair_damaged_files(&self) -> io::Result<i64> {
-        let mut damaged_count = 0;
+        let (mut damaged_count, mut lost_keys) = (0, Vec::new());
         for key in self.call(SegmentMaintenance::list_damaged_keys).await? {
-            match self.replica.repair_value(key).await {
+            match self.replica.repair_value(key.clone()).await {
                 Ok(()) => tracing::warn!(
                     "replaced a damaged segment file with a peer's copy; check this disk or the object store"
                 ),
-                Err(_) => damaged_count += 1,
+                Err(error) => {
+                    damaged_count += 1;
+                    lost_keys.extend(matches!(error, RepairError::NoCopy).then_some(key));
+                }
             }
         }
+        (self.reader).set_lost_segments(&lost_keys, !self.replica.has_peers());
         self.damaged_files.set(damaged_count);
         Ok(damaged_count)
     }

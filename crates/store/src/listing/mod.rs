@@ -13,8 +13,8 @@ use std::{
 use frostproof_formats::Subjects;
 
 use crate::{
-    RequestFilter, RequestStatus, StoreReader, TokenScope, request_lookup::FoundRequest,
-    segments::ArchiveAccess,
+    RequestFilter, RequestState, RequestStatus, RequestSummary, StoreReader, TokenScope,
+    request_lookup::FoundRequest, segments::ArchiveAccess,
 };
 
 /// Bounds the work of one page. A page may therefore be short, or empty, and still have a cursor.
@@ -34,6 +34,8 @@ pub struct Page {
     pub items: Vec<RequestStatus>,
     /// By sequence, the subjects of each item that match the filter's digest and name, if it has either.
     pub subjects: BTreeMap<u64, Subjects>,
+    /// The requests that may match, and whose segment no gateway has. `None` if its index file is lost too.
+    pub lost_items: Vec<Option<RequestSummary>>,
     pub next_cursor: Option<u64>,
 }
 
@@ -59,10 +61,15 @@ impl StoreReader {
         let has_time = |scan_count| {
             scan_count == 0 || deadline.is_none_or(|deadline| Instant::now() < deadline)
         };
+        let mut lost_number = None;
         while let Some(sequence) = candidates.find_next()? {
-            match (self.find_by_sequence(sequence)?)
-                .filter(|found| is_visible(&found.get_summary().group))
-            {
+            let found = match self.find_by_sequence(sequence) {
+                Ok(found) => found
+                    .filter(|found| is_visible(&found.get_summary().group))
+                    .map(Ok),
+                Err(error) => Some(Err(error)),
+            };
+            match found {
                 None if hidden_count < MAX_HIDDEN_COUNT || filter.has_guessable_label() => {
                     hidden_count += 1;
                     if let Some(groups) = unopened_groups
@@ -72,11 +79,12 @@ impl StoreReader {
                     }
                 }
                 Some(found)
-                    if page.items.len() < limit
+                    if page.items.len() + page.lost_items.len() < limit
                         && scan_count < MAX_SCAN_COUNT
                         && has_time(scan_count) =>
                 {
-                    let statement_bytes = self.add_if_matching(&mut page, found, filter)?;
+                    let statement_bytes =
+                        self.add_candidate(&mut page, found, filter, &mut lost_number)?;
                     scan_count += 1 + statement_bytes / STATEMENT_BYTES_PER_SCAN;
                 }
                 _ => {
@@ -88,6 +96,39 @@ impl StoreReader {
         Ok(page)
     }
 
+    /// Like [`Self::add_if_matching`], and adds a request of a lost segment to `page.lost_items`.
+    /// `lost_number` is the last such segment, whose object is not asked for again.
+    fn add_candidate(
+        &self,
+        page: &mut Page,
+        found: io::Result<FoundRequest>,
+        filter: &RequestFilter,
+        lost_number: &mut Option<u64>,
+    ) -> io::Result<usize> {
+        let summary = found.as_ref().ok().map(FoundRequest::get_summary);
+        if let Ok(FoundRequest::InSegment(_, location)) = &found {
+            // So that a request at the edge of the time range needs no archive.
+            if !filter.matches_time(location.row.accepted_at_unix_ms)
+                || filter.state == Some(RequestState::Pending)
+            {
+                return Ok(0);
+            }
+            if *lost_number == Some(location.get_segment_number()) {
+                page.lost_items.push(summary);
+                return Ok(0);
+            }
+        }
+        found
+            .and_then(|found| self.add_if_matching(page, found, filter))
+            .or_else(|error| {
+                *lost_number = Some(self.require_lost_segment(error)?);
+                if filter.state != Some(RequestState::Pending) {
+                    page.lost_items.push(summary);
+                }
+                Ok(0)
+            })
+    }
+
     /// Returns the size of the statement, if it had to be read.
     fn add_if_matching(
         &self,
@@ -95,12 +136,6 @@ impl StoreReader {
         found: FoundRequest,
         filter: &RequestFilter,
     ) -> io::Result<usize> {
-        // So that a request at the edge of the time range needs no archive.
-        if let FoundRequest::InSegment(_, location) = &found
-            && !filter.matches_time(location.row.accepted_at_unix_ms)
-        {
-            return Ok(0);
-        }
         let (status, mut statement_bytes) = (found.into_status(self.archive_access)?, 0);
         if !filter.matches_status(&status) {
             return Ok(0);

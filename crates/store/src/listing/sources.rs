@@ -5,10 +5,7 @@ use std::{io, ops::RangeInclusive};
 use frostproof_protocol::{Name, RequestId};
 use itertools::Itertools;
 
-use super::{
-    MAX_SCAN_COUNT,
-    intersection::{Intersection, Sequences, Source},
-};
+use super::intersection::{Intersection, Sequences, Source};
 use crate::{
     RequestFilter, RequestResult, RequestState, RequesterFilter, StoreReader, TokenScope,
     backend::Order,
@@ -19,6 +16,7 @@ use crate::{
 
 /// Opening a term in each run costs about as much as reading this many entries.
 const STEPS_PER_TERM: usize = 512;
+const PENDING_CHUNK_SIZE: usize = 1024;
 
 /// How the requests of earlier releases are found until they have moved into segments.
 enum TableIndex {
@@ -211,16 +209,82 @@ impl StoreReader {
         Ok(Box::new(sequences.into_iter().sorted().rev().map(Ok)))
     }
 
-    /// Yields only as many as end a page.
-    fn scan_pending(&self, filter: &RequestFilter, scope: &TokenScope, end: u64) -> Sequences<'_> {
+    /// Holds the lock for one chunk at a time. A request may be deleted before the page reaches it, so no
+    /// fixed number of them ends a page.
+    fn scan_pending<'a>(
+        &'a self,
+        filter: &'a RequestFilter,
+        scope: &'a TokenScope,
+        mut end: u64,
+    ) -> Sequences<'a> {
         let is_visible = scope.create_filter();
-        let is_selected = |group: &Name| {
+        let is_selected = move |group: &Name| {
             is_visible(group) && (filter.group.as_ref()).is_none_or(|expected| expected == group)
         };
-        let working_set = self.lock();
-        let sequences = (working_set.pending_order.range(..end).rev())
-            .filter(|(_, id)| is_selected(&working_set.pending[*id].request.header.group))
-            .map(|(&sequence, _)| Ok(sequence));
-        Box::new(sequences.take(MAX_SCAN_COUNT + 1).collect_vec().into_iter())
+        let read_chunk = move || {
+            let working_set = self.lock();
+            let chunk = (working_set.pending_order.range(..end).rev())
+                .filter(|(_, id)| is_selected(&working_set.pending[*id].request.header.group))
+                .map(|(&sequence, _)| sequence)
+                .take(PENDING_CHUNK_SIZE)
+                .collect_vec();
+            end = *chunk.last()?;
+            Some(chunk)
+        };
+        Box::new(std::iter::from_fn(read_chunk).flatten().map(Ok))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use frostproof_protocol::{
+        Canonical, Priority, PublicKey, RequesterSignature, Signature, Statement,
+    };
+    use frostproof_replication::AppliedPosition;
+
+    use super::*;
+    use crate::{Command, Request, RequestHeader, Store, listing::MAX_SCAN_COUNT};
+
+    /// A candidate that is deleted before the page reads it counts towards no limit of that page.
+    #[test]
+    fn pending_candidates_do_not_end_after_the_scan_limit_of_a_page() {
+        let create_submission = |index: usize| {
+            let statement = Statement::Raw {
+                payload: Default::default(),
+            };
+            let header = RequestHeader {
+                id: RequestId((index as u128).to_be_bytes()),
+                group: "group".parse().unwrap(),
+                idempotency_key: None,
+                release: None,
+                priority: Priority::Normal,
+                statement_hash: statement.compute_hash(),
+                authorization: RequesterSignature {
+                    requester_key: PublicKey([1; 32]),
+                    signature: Signature([2; 64]),
+                },
+                accepted_at_unix_ms: 1,
+                deadline_unix_ms: 2,
+            };
+            Command::Submit(Request { header, statement }.into())
+        };
+        let (mut store, request_count) = (Store::create_in_memory(), MAX_SCAN_COUNT + 2);
+        let position = AppliedPosition {
+            index: 0,
+            metadata: Vec::new(),
+        };
+        (store.apply_commands(
+            (0..request_count).map(create_submission).collect(),
+            position,
+        ))
+        .unwrap();
+        let filter = RequestFilter {
+            state: Some(RequestState::Pending),
+            ..Default::default()
+        };
+        let reader = store.get_reader();
+        let mut candidates = reader.select_sources(&filter, &TokenScope::AllGroups, u64::MAX);
+        let sequences = std::iter::from_fn(|| candidates.find_next().unwrap());
+        assert!(sequences.eq((0..request_count as u64).rev()));
     }
 }

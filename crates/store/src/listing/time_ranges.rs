@@ -65,8 +65,13 @@ impl StoreReader {
                     Transaction::new(&*self.backend).read_segment_record(part.segment_number)?
             {
                 narrowed_count += 1;
-                let rows = segments.list_rows(&record, &part.sequences)?.into_iter();
-                let selected = rows.filter(|row| times.contains(&row.accepted_at_unix_ms));
+                let Ok(rows) = segments.list_rows(&record, &part.sequences) else {
+                    // The page's scan meets the same error, and decides what it means.
+                    ranges.push(part.sequences);
+                    continue;
+                };
+                let selected =
+                    (rows.into_iter()).filter(|row| times.contains(&row.accepted_at_unix_ms));
                 ranges.extend(selected.map(|row| row.sequence..row.sequence + 1));
             }
         }

@@ -22,6 +22,12 @@ pub(crate) struct RowLocation {
     pub(crate) row: IndexRow,
 }
 
+impl RowLocation {
+    pub(crate) fn get_segment_number(&self) -> u64 {
+        self.record.number
+    }
+}
+
 impl SegmentStore {
     pub(crate) fn find_row(
         &self,

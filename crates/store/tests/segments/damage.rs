@@ -532,3 +532,48 @@ fn log_yields_no_value_of_a_command_that_took_no_effect() {
             .unwrap();
     }
 }
+
+#[test]
+fn listing_passes_a_segment_only_once_no_gateway_has_it_and_names_its_requests() {
+    let mut workload = Workload::new(6);
+    workload.log.push((Command::RaiseCommandVersion(4), None));
+    add_finished_requests(&mut workload, 90);
+    let (directory, mut store) = workload.create_store(None);
+    let record = list_records(&mut store).swap_remove(1);
+    drop(store);
+    let since_zero = RequestFilter {
+        accepted_unix_ms: Some(0..u64::MAX),
+        ..Default::default()
+    };
+    let expected = list_all(
+        &workload.reference.get_reader(),
+        &since_zero,
+        &TokenScope::AllGroups,
+    )
+    .unwrap();
+    let (expected_lost, expected_items): (Vec<_>, Vec<_>) =
+        (expected.into_iter()).partition(|status| (16..32).contains(&status.sequence));
+    for extension in ["data", "index"] {
+        fs::remove_file(
+            directory
+                .path()
+                .join(format!("segments/{}.{extension}", record.get_name())),
+        )
+        .unwrap();
+        let reader = Store::open(directory.path()).unwrap().get_reader();
+        assert!(list_all(&reader, &since_zero, &TokenScope::AllGroups).is_err());
+        reader.set_lost_segments(&[record.build_data_key()], false);
+        let (mut items, mut lost_ids, mut cursor) = (Vec::new(), Vec::new(), Some(u64::MAX));
+        while cursor.is_some() {
+            let page = reader
+                .list_requests(&since_zero, cursor, 7, &TokenScope::AllGroups)
+                .unwrap();
+            items.extend(page.items);
+            lost_ids.extend(page.lost_items.iter().map(|lost| Some(lost.as_ref()?.id)));
+            cursor = page.next_cursor;
+        }
+        let get_id = |status: &RequestStatus| (extension == "data").then_some(status.header.id);
+        assert_eq!(lost_ids, Vec::from_iter(expected_lost.iter().map(get_id)));
+        assert_eq!(items, expected_items);
+    }
+}
