@@ -7,7 +7,7 @@ use std::{
     path::Path,
 };
 
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, fadvise, syncfs};
 
 /// The kernel releases the lock when this is dropped or the process ends, so nothing needs to be
 /// cleaned up after SIGKILL.
@@ -34,6 +34,16 @@ impl Drop for DataDirectoryLock {
 /// It also evicts them from the page cache. After a failed fsync, Linux keeps the unwritten pages
 /// readable and marks them clean, so a restarted node would build on data that the disk lacks.
 pub fn lock_data_directory(path: &Path) -> io::Result<DataDirectoryLock> {
+    lock_data_directory_with(path, None)
+}
+
+/// Like [`lock_data_directory`], with one sync of the file system in place of an fsync of each file in
+/// `history_directory`, whose number grows without a bound. Each of those must get its name only after a
+/// successful fsync and never change, so that none needs the eviction.
+pub fn lock_data_directory_with(
+    path: &Path,
+    history_directory: Option<&Path>,
+) -> io::Result<DataDirectoryLock> {
     let lock = || {
         create_directory(path)?;
         let directory = File::open(path)?;
@@ -47,7 +57,7 @@ pub fn lock_data_directory(path: &Path) -> io::Result<DataDirectoryLock> {
         }
     };
     let lock = lock().map_err(|error| describe_error("lock data directory", path, error))?;
-    sync_tree(path)?;
+    sync_tree(path, history_directory)?;
     Ok(lock)
 }
 
@@ -63,17 +73,21 @@ pub fn create_directory(path: &Path) -> io::Result<()> {
     parents.try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
-fn sync_tree(path: &Path) -> io::Result<()> {
+fn sync_tree(path: &Path, history_directory: Option<&Path>) -> io::Result<()> {
     let sync = || {
-        let mut children = Vec::new();
-        if path.is_dir() {
-            for entry in fs::read_dir(path)? {
-                children.push(entry?.path());
+        let (file, mut children) = (File::open(path)?, Vec::new());
+        let result = if Some(path) == history_directory {
+            syncfs(&file).map_err(io::Error::from)
+        } else {
+            if path.is_dir() {
+                for entry in fs::read_dir(path)? {
+                    children.push(entry?.path());
+                }
             }
-        }
-        let file = File::open(path)?;
-        let evict_pages = || Ok(fadvise(&file, 0, None, Advice::DontNeed)?);
-        match file.sync_all().and(evict_pages()) {
+            let evict_pages = || Ok(fadvise(&file, 0, None, Advice::DontNeed)?);
+            file.sync_all().and(evict_pages())
+        };
+        match result {
             // A signer or coordinator must start on a full disk, and a gateway stops at its first write.
             Err(error) if error.kind() != io::ErrorKind::StorageFull => Err(error),
             _ => Ok(children),
@@ -86,7 +100,7 @@ fn sync_tree(path: &Path) -> io::Result<()> {
     };
     (children.iter())
         .filter(|child| child.is_dir() || child.is_file())
-        .try_for_each(|child| sync_tree(child))
+        .try_for_each(|child| sync_tree(child, history_directory))
 }
 
 fn describe_error(action: &str, path: &Path, error: io::Error) -> io::Error {
@@ -121,6 +135,17 @@ mod tests {
         let initial_bytes = get_disk_read_bytes();
         let content = fs::read(&path).unwrap();
         assert!(get_disk_read_bytes() >= initial_bytes + content.len());
+    }
+
+    #[test]
+    fn lock_syncs_no_single_file_of_the_history() {
+        let directory = tempfile::tempdir().unwrap();
+        let history_directory = directory.path().join("history");
+        fs::create_dir(&history_directory).unwrap();
+        // Its fsync fails.
+        std::os::unix::fs::symlink("/proc/version", history_directory.join("file")).unwrap();
+        assert!(lock_data_directory(directory.path()).is_err());
+        drop(lock_data_directory_with(directory.path(), Some(&history_directory)).unwrap());
     }
 
     #[test]

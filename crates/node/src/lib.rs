@@ -30,6 +30,7 @@ pub use clock::get_unix_ms;
 pub use config::{ConfigError, deserialize_path, load_config, resolve_path};
 pub use data_directory::{
     DataDirectoryLock, create_directory, get_free_disk_bytes, lock_data_directory,
+    lock_data_directory_with,
 };
 pub use dialers::Dialers;
 pub use hooks::{Actions, Hooks, NoHooks, StateMachine};

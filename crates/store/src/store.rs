@@ -52,6 +52,11 @@ impl Store<DiskBackend> {
         Self::load(backend)
     }
 
+    /// Returns the only directory of the store in `directory` whose number of files grows with the history.
+    pub fn get_segment_directory(directory: &Path) -> std::path::PathBuf {
+        directory.join(crate::segments::directory::DIRECTORY_NAME)
+    }
+
     /// Returns whether `directory` has a store that is not empty. Changes nothing.
     pub fn has_data(directory: &Path) -> io::Result<bool> {
         Ok(directory.try_exists()? && Generation::find_data(directory)?.is_some())

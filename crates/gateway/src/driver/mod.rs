@@ -40,8 +40,8 @@ use anyhow::Context;
 use frostproof_api::{ApiContext, ApiMetrics, EditionService, HttpConfig};
 use frostproof_distribution::{Publisher, Reloads, Subscriber};
 use frostproof_node::{
-    ReloadSignal, disable_core_dumps, init_logging, lock_data_directory, raise_open_file_limit,
-    restart_process, serve_metrics, wait_for_shutdown,
+    ReloadSignal, disable_core_dumps, init_logging, lock_data_directory_with,
+    raise_open_file_limit, restart_process, serve_metrics, wait_for_shutdown,
 };
 use frostproof_protocol::{Manifest, PublicKey, get_public_key, wire::MAX_FRAME_BYTES};
 use frostproof_provision::load_signing_key;
@@ -84,7 +84,9 @@ pub fn run(config: Config, hooks: impl Hooks<Gateway>) -> anyhow::Result<()> {
     init_logging(&config.log);
     disable_core_dumps().context("cannot disable core dumps")?;
     raise_open_file_limit().context("cannot raise the open file limit")?;
-    let _lock = lock_data_directory(&config.data_dir)?;
+    let segment_directory =
+        Store::get_segment_directory(&config.data_dir.join(STATE_DIRECTORY_NAME));
+    let _lock = lock_data_directory_with(&config.data_dir, Some(&segment_directory))?;
     restore::finish_interrupted_restore(&config.data_dir)?;
     staging::remove_abandoned_directories(&config.data_dir)?;
     let default_worker_threads =
