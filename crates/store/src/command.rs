@@ -32,7 +32,8 @@ pub enum Command {
         request_id: RequestId,
         outcome: Outcome,
     },
-    /// Ignored if the accused is excluded, the coordinator is banned or the key has a case.
+    /// Ignored if the accused is excluded, the key has a case, or `key.coordinator_key` is banned. Gateways
+    /// put a hash in that field, which no ban matches, so that a ban of another round hides no cheater.
     OpenCase(Arc<CaseRecord>),
     /// Ignored unless the case is still open. Closes all cases of the accused in that group.
     Exclude {
