@@ -180,7 +180,7 @@ fn describe_request(is_batch_item: bool) -> Value {
         json!({"format": {"const": "minisign"}, "signature_type": {"const": "file"}, "digest": minisign_bytes}),
         json!({
             "format": {"const": "minisign"}, "signature_type": {"const": "comment"}, "file_signature": minisign_bytes,
-            "trusted_comment": {"type": "string", "maxLength": frostproof_formats::MAX_COMMENT_BYTES, "pattern": r"^[^\x00-\x08\x0a-\x1f\x7f-\x9f]*$"},
+            "trusted_comment": {"type": "string", "minLength": 1, "maxLength": frostproof_formats::MAX_COMMENT_BYTES, "pattern": r"^[^\x00-\x08\x0a-\x1f\x7f-\x9f]*$"},
         }),
     ];
     let mut authorization = describe_object(
