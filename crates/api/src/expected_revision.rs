@@ -12,7 +12,7 @@ use crate::{
 const REVISION_FIELD: &str = "If-Revision";
 
 #[derive(Clone, Copy)]
-pub(crate) struct ExpectedRevision(Option<u64>);
+pub(crate) struct ExpectedRevision(pub Option<u64>);
 
 impl ExpectedRevision {
     /// The caller's command must conflict unless `stored_revision` is still the stored one.

@@ -37,6 +37,7 @@ mod job_identity;
 mod key_lookups;
 mod lookups;
 mod manifest;
+mod operator;
 mod options;
 mod pipeline;
 mod publishers;
@@ -57,6 +58,7 @@ pub use http::parse_retry_after;
 pub use job_identity::JobIdentity;
 pub use lookups::{RequestFilter, TokenLimits, TokenScope};
 pub use manifest::{ManifestStatus, NodeSerial, Uploads};
+pub use operator::OperatorIdentity;
 pub use options::ClientOptions;
 pub use publishers::Publisher;
 pub use request::SignRequest;
@@ -69,6 +71,8 @@ use tokio::sync::Semaphore;
 pub struct Client {
     gateways: http::Gateways,
     lookup_timeout: Duration,
+    /// With the token that it binds to its deployment.
+    operator: Option<(OperatorIdentity, String)>,
     /// The pinned keys, and the first key that a gateway reported for each other group.
     group_keys: Mutex<HashMap<Name, PublicKey>>,
     key_lookup_permits: Semaphore,
@@ -79,6 +83,7 @@ impl Client {
         Ok(Self {
             gateways: http::Gateways::new(&options)?,
             lookup_timeout: options.lookup_timeout,
+            operator: options.operator_identity.zip(options.token),
             group_keys: Mutex::new(options.pinned_keys),
             key_lookup_permits: Semaphore::new(key_lookups::MAX_CONCURRENT_LOOKUPS),
         })

@@ -1,14 +1,10 @@
-//! The calls that publish a manifest and enroll in it. The provision crate defines their documents.
+//! The calls that publish a manifest and collect the signers' uploads. The provision crate defines their documents.
 
-use bytes::Bytes;
-use frostproof_protocol::{Enrollment, Hash, Name, Signature, Signed};
+use frostproof_protocol::{Enrollment, Name, Signature, Signed};
 use reqwest::Method;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{
-    Client, Error,
-    http::{Call, compute_deadline},
-};
+use crate::{Client, Error, http::Call};
 
 /// Covers the validation of a manifest whose groups are all new.
 const PUBLICATION_WAIT_SECONDS: u64 = 10;
@@ -101,52 +97,5 @@ impl Client {
         let create_call =
             || Call::new(Method::GET, &["uploads"]).add_query("enrollments", Some(false));
         self.fetch_pages_of(create_call, "uploads").await
-    }
-}
-
-/// These calls need a token that a signer's operator key has signed.
-impl Client {
-    /// Returns the signer's extract with the registry's signature, unverified.
-    pub async fn get_signer_manifest(&self) -> Result<Bytes, Error> {
-        Ok(self.fetch(&["signer", "manifest"]).await?.body)
-    }
-
-    /// Like [`Self::get_signer_manifest`], but returns an incremental edition as a `SignedChange`
-    /// from the extract whose content has `base_hash`.
-    pub async fn get_signer_manifest_or_change(&self, base_hash: Hash) -> Result<Bytes, Error> {
-        let call = Call::new(Method::GET, &["signer", "manifest"])
-            .add_header("base-content-hash", &base_hash.to_string())?;
-        Ok(self.execute_lookup(call.mark_extract()).await?.body)
-    }
-
-    pub async fn upload_public_shares(&self, public_shares: &impl Serialize) -> Result<(), Error> {
-        let deadline = compute_deadline(self.lookup_timeout);
-        loop {
-            let call = Call::new(Method::POST, &["signer", "public-shares"])
-                .require_revision(self.get_public_shares_revision().await?)
-                .set_body(public_shares);
-            match (self.gateways.execute(&call.mark_idempotent(), deadline)).await {
-                // Another upload was stored meanwhile, and this one adds to it.
-                Err(error) if error.is_revision_changed() => {}
-                result => return result.map(drop),
-            }
-        }
-    }
-
-    /// Returns `None` from a gateway of release 0.4.0.
-    async fn get_public_shares_revision(&self) -> Result<Option<u64>, Error> {
-        #[derive(Deserialize)]
-        struct Body {
-            revision: u64,
-        }
-        match self.fetch(&["signer", "public-shares", "revision"]).await {
-            Err(Error::Rejected(problem)) if problem.code == "path_not_found" => Ok(None),
-            result => Ok(Some(result?.parse_body::<Body>()?.revision)),
-        }
-    }
-
-    pub async fn upload_enrollment(&self, enrollment: &Signed<Enrollment>) -> Result<(), Error> {
-        let call = Call::new(Method::PUT, &["signer", "enrollment"]).set_body(enrollment);
-        self.execute_lookup(call.mark_idempotent()).await.map(drop)
     }
 }

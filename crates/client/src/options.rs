@@ -4,7 +4,7 @@ use std::{collections::HashMap, path::PathBuf, time::Duration};
 
 use frostproof_protocol::{Name, PublicKey};
 
-use crate::JobIdentity;
+use crate::{JobIdentity, OperatorIdentity};
 
 /// Not `Debug`, because it holds the token.
 #[derive(Clone)]
@@ -14,6 +14,8 @@ pub struct ClientOptions {
     pub token: Option<String>,
     /// Replaces `token`. [`Self::find_job_credential`] sets it.
     pub job_identity: Option<JobIdentity>,
+    /// Signs the setup calls of a signer's operator, whose key has made `token`.
+    pub operator_identity: Option<OperatorIdentity>,
     /// PEM certificates that replace the system's trust roots.
     pub ca_file: Option<PathBuf>,
     /// Signatures of these groups must verify under these keys. For any other group, the client
@@ -36,6 +38,7 @@ impl ClientOptions {
             gateway_urls: gateway_urls.into_iter().map(Into::into).collect(),
             token: token.map(str::to_owned),
             job_identity: None,
+            operator_identity: None,
             ca_file: None,
             pinned_keys: HashMap::new(),
             lookup_timeout: Duration::from_secs(30),

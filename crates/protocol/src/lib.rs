@@ -5,8 +5,8 @@
 //! such as P4 and B1.
 //!
 //! - `manifest` is the document that lists all nodes and groups, with its index and its changes.
-//! - `request`, `round`, `blame`, `descriptor` and `publisher` have the signed objects, and
-//!   `encoding` and `signed` their bytes and signatures.
+//! - `request`, `round`, `blame`, `descriptor`, `publisher` and `operator` have the signed objects,
+//!   and `encoding` and `signed` their bytes and signatures.
 //! - `wire` has the messages between the roles. `wire/delivery.rs` converts them for older peers.
 
 mod blame;
@@ -17,6 +17,7 @@ pub mod json;
 mod manifest;
 mod member_mask;
 mod names;
+mod operator;
 mod package_builder;
 mod parallel;
 mod publisher;
@@ -41,6 +42,7 @@ pub use manifest::{
 };
 pub use member_mask::MemberMask;
 pub use names::{Name, NameError};
+pub use operator::{PublicSharesUpload, TokenBinding};
 pub use package_builder::PackageBuilder;
 pub use parallel::map_in_parallel;
 pub use publisher::{

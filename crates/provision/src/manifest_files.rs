@@ -55,6 +55,7 @@ pub fn read_manifest_with_base(path: &Path, base: Option<&Manifest>) -> Result<M
 
 /// The fields near the start of a manifest file.
 pub struct ManifestPreamble {
+    pub deployment_id: frostproof_protocol::Name,
     pub serial: u64,
     pub gateways: Vec<GatewayEntry>,
 }
@@ -71,18 +72,24 @@ impl ManifestPreamble {
             }
 
             fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
-                let (mut serial, mut gateways) = (None, None);
-                while (serial.is_none() || gateways.is_none())
+                let (mut deployment_id, mut serial, mut gateways) = (None, None, None);
+                while (deployment_id.is_none() || serial.is_none() || gateways.is_none())
                     && let Some(key) = map.next_key::<String>()?
                 {
                     match &*key {
+                        "deployment_id" => deployment_id = Some(map.next_value()?),
                         "serial" => serial = Some(map.next_value()?),
                         "gateways" => gateways = Some(map.next_value()?),
                         _ => drop(map.next_value::<IgnoredAny>()?),
                     }
                 }
-                *self.0 = (serial.zip(gateways))
-                    .map(|(serial, gateways)| ManifestPreamble { serial, gateways });
+                *self.0 = (deployment_id.zip(serial).zip(gateways)).map(
+                    |((deployment_id, serial), gateways)| ManifestPreamble {
+                        deployment_id,
+                        serial,
+                        gateways,
+                    },
+                );
                 Ok(())
             }
         }
@@ -93,9 +100,16 @@ impl ManifestPreamble {
             .deserialize_map(PreambleVisitor(&mut preamble));
         preamble.map(Ok).unwrap_or_else(|| {
             let ManifestDocument {
-                serial, gateways, ..
+                deployment_id,
+                serial,
+                gateways,
+                ..
             } = read_manifest(path)?.get_document().copy_header();
-            Ok(Self { serial, gateways })
+            Ok(Self {
+                deployment_id,
+                serial,
+                gateways,
+            })
         })
     }
 }

@@ -1,5 +1,5 @@
 //! A short-lived bearer token that a signer's operator makes with the operator key, so that the
-//! registry need not issue one to each organization.
+//! registry need not issue one to each organization. It counts only with a signed `TokenBinding`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use frostproof_protocol::{Canonical, PublicKey, Signed, SigningKey, get_public_key};

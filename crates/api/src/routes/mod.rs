@@ -74,6 +74,7 @@ pub(crate) fn build_router(parts: Arc<Parts>, context: &ApiContext) -> Router {
         .routes(routes!(manifest::publish_manifest))
         .routes(routes!(manifest::get_manifest_status))
         .routes(routes!(manifest::list_uploads))
+        .routes(routes!(uploads::get_deployment))
         .routes(routes!(uploads::get_signer_manifest))
         .routes(routes!(uploads::get_public_shares_revision))
         .routes(routes!(uploads::upload_public_shares))

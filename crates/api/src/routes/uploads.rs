@@ -11,7 +11,10 @@ use axum::{
 };
 use frostproof_distribution::Publisher;
 use frostproof_node::get_unix_ms;
-use frostproof_protocol::{Hash, Manifest, Record, SignerEntry};
+use frostproof_protocol::{
+    Canonical, Hash, Name, PublicKey, PublicSharesUpload, Record, SignerEntry, TokenBinding,
+    verify_signature,
+};
 use frostproof_provision::verify_signer_token;
 use serde::Serialize;
 use tokio::time::Instant;
@@ -37,9 +40,85 @@ use crate::{
 const BASE_HASH_FIELD: &str = "Base-Content-Hash";
 const CHANGE_CHUNK_BYTES: usize = 256 << 10;
 
-/// Proves that the caller holds the operator key of this signer, which is not retired.
+/// The key that has made the call's token. Any registry that the key serves may have the same token.
+pub(super) struct TokenKey(PublicKey);
+
+fn get_token(headers: &HeaderMap) -> &str {
+    let token = headers.get(header::AUTHORIZATION);
+    token.and_then(parse_bearer_token).unwrap_or_default()
+}
+
+impl<S: Sync> FromRequestParts<S> for TokenKey
+where
+    Arc<Authenticator>: FromRef<S>,
+    Arc<LocalState>: FromRef<S>,
+{
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, router: &S) -> Result<Self, Problem> {
+        let (state, token) = (
+            Arc::<LocalState>::from_ref(router),
+            get_token(&parts.headers),
+        );
+        if (state.reader.get_token(&Hash::digest(token.as_bytes()))).is_some() {
+            Caller::from_request_parts(parts, router).await?;
+            let detail = "this call needs a token that a signer's operator key made";
+            return Err(Problem::new(ErrorCode::Forbidden, detail));
+        }
+        verify_signer_token(token, get_unix_ms())
+            .map(Self)
+            .map_err(|error| Problem::new(ErrorCode::Unauthenticated, error))
+    }
+}
+
+impl TokenKey {
+    /// Verifies the signature of `object` in the header `field`. `object` names `deployment_id`.
+    fn verify_field(
+        &self,
+        headers: &HeaderMap,
+        field: &str,
+        deployment_id: &Name,
+        object: &impl Canonical,
+    ) -> Result<(), Problem> {
+        let detail = match parse_header(headers, field)? {
+            None => format!(
+                "the call lacks the header {field}: use `frostproof` 0.5.0 or later, with --deployment {deployment_id}"
+            ),
+            Some(signature) => {
+                match verify_signature(&self.0, &object.to_canonical_bytes(), &signature) {
+                    Ok(()) => return Ok(()),
+                    Err(_) => format!(
+                        "the header {field} was not signed for this call to deployment {deployment_id}: check --url and --deployment"
+                    ),
+                }
+            }
+        };
+        Err(Problem::new(ErrorCode::Unauthenticated, detail))
+    }
+
+    /// Returns the key's entry in the edition that was committed at some time after `instant`.
+    async fn load_signer(
+        &self,
+        state: &LocalState,
+        instant: Instant,
+    ) -> Result<Record<SignerEntry>, Problem> {
+        let (Self(key), manifest) = (self, state.load_manifest(instant).await?);
+        let signer = manifest.get_signer(key).filter(|signer| !signer.retired);
+        signer.cloned().ok_or_else(|| {
+            let detail = format!(
+                "the manifest lists no active signer with the key {key}; the registry must publish it first"
+            );
+            Problem::new(ErrorCode::Forbidden, detail)
+        })
+    }
+}
+
+/// Proves that this signer's operator key has made the call's token for this deployment, that the
+/// signer is not retired, and that this gateway has loaded each edition that was committed before the call.
 pub(super) struct Operator {
+    key: TokenKey,
     signer: Record<SignerEntry>,
+    deployment_id: Name,
     received_at: Instant,
 }
 
@@ -53,46 +132,22 @@ where
     async fn from_request_parts(parts: &mut Parts, router: &S) -> Result<Self, Problem> {
         let state = Arc::<LocalState>::from_ref(router);
         let received_at = Instant::now();
-        let token = parts
-            .headers
-            .get(header::AUTHORIZATION)
-            .and_then(parse_bearer_token);
-        let token = token.unwrap_or_default();
-        if state
-            .reader
-            .get_token(&Hash::digest(token.as_bytes()))
-            .is_some()
-        {
-            Caller::from_request_parts(parts, router).await?;
-            let detail = "this call needs a token that a signer's operator key made";
-            return Err(Problem::new(ErrorCode::Forbidden, detail));
-        }
-        let key = verify_signer_token(token, get_unix_ms())
-            .map_err(|error| Problem::new(ErrorCode::Unauthenticated, error))?;
-        let find_signer = |manifest: Arc<Manifest>| {
-            manifest
-                .get_signer(&key)
-                .filter(|signer| !signer.retired)
-                .cloned()
-        };
-        let mut signer = find_signer(state.get_manifest());
-        if signer.is_none() {
-            // The committed edition may list it.
-            let _body_permit = parts.extensions.get().map(UnreadBody::charge).transpose()?;
-            signer = find_signer(state.load_manifest(received_at).await?);
-        }
-        match signer {
-            Some(signer) => Ok(Self {
-                signer,
-                received_at,
-            }),
-            None => {
-                let detail = format!(
-                    "the manifest lists no active signer with the key {key}; the registry must publish it first"
-                );
-                Err(Problem::new(ErrorCode::Forbidden, detail))
-            }
-        }
+        let key = TokenKey::from_request_parts(parts, router).await?;
+        let deployment_id = state.get_manifest().get_document().deployment_id.clone();
+        let binding = TokenBinding::new(&deployment_id, get_token(&parts.headers));
+        key.verify_field(
+            &parts.headers,
+            TokenBinding::SIGNATURE_FIELD,
+            &deployment_id,
+            &binding,
+        )?;
+        let _body_permit = parts.extensions.get().map(UnreadBody::charge).transpose()?;
+        Ok(Self {
+            signer: key.load_signer(&state, received_at).await?,
+            key,
+            deployment_id,
+            received_at,
+        })
     }
 }
 
@@ -108,6 +163,31 @@ impl Operator {
             .read_body_of(owner, self.received_at, body, max_bytes)
             .await
     }
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Deployment {
+    deployment_id: String,
+}
+
+/// Get the deployment id, for a signer's first call
+///
+/// Each other `/v1/signer` call needs the header `Deployment-Signature`, which binds its token to this id.
+#[utoipa::path(
+    get, path = "/v1/signer/deployment", tag = "manifest",
+    responses((status = 200, description = "The id", body = Deployment), (status = 403)),
+)]
+pub(super) async fn get_deployment(
+    State(state): State<Arc<LocalState>>,
+    key: TokenKey,
+) -> Result<Json<Deployment>, Problem> {
+    key.load_signer(&state, Instant::now()).await?;
+    let deployment_id = state
+        .get_manifest()
+        .get_document()
+        .deployment_id
+        .to_string();
+    Ok(Json(Deployment { deployment_id }))
 }
 
 /// Get the calling signer's extract of the published manifest
@@ -163,7 +243,6 @@ pub(super) async fn get_public_shares_revision(
     State(jobs): State<Arc<Jobs>>,
     operator: Operator,
 ) -> Result<Json<PublicSharesRevision>, Problem> {
-    state.barrier.synchronize(operator.received_at).await?;
     let key = operator.signer.key;
     let read_record = move || state.reader.get_public_shares(&key);
     let record = jobs.run_computation(Some(Hash(key.0)), JobClass::LargeCall, read_record);
@@ -179,6 +258,8 @@ pub(super) async fn get_public_shares_revision(
     params(
         ("If-Revision" = Option<u64>, Header, nullable = false,
             description = "The revision that this call extends. Without it, a delayed call can replace a later share of a group."),
+        ("Upload-Signature" = String, Header,
+            description = "The operator key's signature of the deployment id, `If-Revision` and the body's hash."),
     ),
     request_body(content = Object, content_type = "application/json"),
     responses((status = 204, description = "Stored"), (status = 403), (status = 412), (status = 413), (status = 429)),
@@ -188,11 +269,22 @@ pub(super) async fn upload_public_shares(
     State(bodies): State<Arc<BodyReader>>,
     operator: Operator,
     expected_revision: ExpectedRevision,
+    headers: HeaderMap,
     body: Body,
 ) -> Result<StatusCode, Problem> {
     let (json, _body_permit) = operator.read_body(&bodies, body, MAX_UPLOAD_BYTES).await?;
     uploader
         .commit_upload(operator.signer.key, move |state| {
+            let Operator {
+                key, deployment_id, ..
+            } = &operator;
+            let upload = PublicSharesUpload::new(deployment_id, expected_revision.0, &json);
+            key.verify_field(
+                &headers,
+                PublicSharesUpload::SIGNATURE_FIELD,
+                deployment_id,
+                &upload,
+            )?;
             create_public_shares_command(state, &operator.signer, &json, expected_revision)
         })
         .await?;

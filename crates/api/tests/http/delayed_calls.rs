@@ -2,11 +2,8 @@
 
 use std::sync::Arc;
 
-use frostproof_evidence::fixture::derive_node_key;
-use frostproof_node::get_unix_ms;
 use frostproof_oidc::fixture::Issuer;
-use frostproof_protocol::{Hash, get_public_key};
-use frostproof_provision::create_signer_token;
+use frostproof_protocol::Hash;
 use frostproof_store::{Command, RetentionPolicy};
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -108,45 +105,6 @@ async fn repeated_call_issues_no_token_before_or_after_its_revocation() {
     let delayed = issue_token(&follower.client, false).await;
     delayed.expect_problem(404, "token_not_found");
     assert_eq!(cluster.reader.list_tokens().len(), 1);
-}
-
-#[tokio::test]
-async fn delayed_upload_does_not_replace_a_later_public_share() {
-    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
-    let group = cluster
-        .manifest
-        .borrow()
-        .get_group("group-0")
-        .unwrap()
-        .clone();
-    let key = derive_node_key(&group.member_names[0]);
-    let token = create_signer_token(&key, get_unix_ms());
-    let [leader, follower] = [&leader, &follower].map(|gateway| gateway.client.with_token(&token));
-    let upload_share = async |client, revision: u64, threshold: u16| {
-        let member = &group.descriptor.members[0];
-        let share = json!({
-            "threshold": threshold, "group_key": group.descriptor.group_key,
-            "identifier": member.identifier, "verifying_share": member.verifying_share,
-        });
-        let body =
-            json!({"version": 1, "operator_key": get_public_key(&key), "shares": {"new": share}});
-        loop {
-            let call = (Method::POST, "/v1/signer/public-shares");
-            let reply = send_call(client, call, ("If-Revision", revision), &body).await;
-            if reply.status != 429 {
-                return reply;
-            }
-        }
-    };
-    for (revision, threshold) in [(0, 10), (1, 11)] {
-        let reply = follower.get("/v1/signer/public-shares/revision").await;
-        assert_eq!(reply.expect_status(200)["revision"], revision);
-        (upload_share(&leader, revision, threshold).await).expect_status(204);
-    }
-    (upload_share(&follower, 0, 10).await).expect_problem(412, "revision_changed");
-    (upload_share(&follower, 1, 11).await).expect_status(204);
-    let stored = cluster.reader.get_public_shares(&get_public_key(&key));
-    assert_eq!(stored.unwrap().unwrap().revision, 2);
 }
 
 #[tokio::test]

@@ -19,3 +19,4 @@ mod slow_clients;
 mod status;
 mod submission;
 mod tokens;
+mod uploads;

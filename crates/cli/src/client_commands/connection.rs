@@ -19,7 +19,7 @@ pub struct Connection {
     /// Bearer token. Prefer the variable: other users can read a command line
     #[arg(long, env = "FROSTPROOF_TOKEN", hide_env_values = true)]
     token: Option<String>,
-    /// The registry's deployment id. Without a token, a GitHub Actions job then uses its own identity
+    /// The registry's deployment id, for a signer's setup calls and for a GitHub Actions job without a token
     #[arg(long, env = "FROSTPROOF_DEPLOYMENT", value_name = "ID")]
     deployment: Option<String>,
     /// PEM certificates to trust instead of the system's
@@ -47,16 +47,18 @@ impl Connection {
         (file_count / 4 / self.urls.len().max(1)).clamp(1, call_count)
     }
 
+    pub fn parse_deployment_id(&self) -> Result<Option<Name>> {
+        let deployment = (self.deployment.as_deref()).filter(|id| !id.is_empty());
+        (deployment.map(str::parse).transpose()).context("--deployment")
+    }
+
     pub fn build_options(&self) -> Result<ClientOptions> {
         let mut options = self.build_public_options()?;
         if (self.token.as_ref()).is_some_and(|token| !token.trim().is_empty()) {
             return Ok(options);
         }
-        let deployment = (self.deployment.as_deref()).filter(|id| !id.is_empty());
-        let deployment_id =
-            (deployment.map(str::parse::<Name>).transpose()).context("--deployment")?;
         ensure!(
-            options.find_job_credential(deployment_id.as_ref())?,
+            options.find_job_credential(self.parse_deployment_id()?.as_ref())?,
             "no token is given: set FROSTPROOF_TOKEN or pass --token. For its own identity, a GitHub Actions job needs \
              the permission `id-token: write`, and a GitLab CI job FROSTPROOF_ID_TOKEN under `id_tokens`"
         );

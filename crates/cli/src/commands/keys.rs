@@ -18,7 +18,8 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
     frost_client::{parse_group_selection, read_credentials},
-    online::call_gateways,
+    manifest::MANIFEST_FILE_NAME,
+    online::OperatorConnection,
 };
 use crate::client_commands::connection::Connection;
 
@@ -120,9 +121,8 @@ impl Command {
                         true => &public_shares,
                         false => &imported_shares,
                     };
-                    call_gateways(&connection, Some(&key), async |client| {
-                        client.upload_public_shares(upload).await
-                    })?;
+                    OperatorConnection::open(&connection, &key, Path::new(MANIFEST_FILE_NAME))?
+                        .call_gateways(async |client| client.upload_public_shares(upload).await)?;
                     "The gateways hold the public parts for the registry".to_owned()
                 } else {
                     format!("Send {} to the registry", output.display())

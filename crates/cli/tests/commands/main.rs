@@ -7,6 +7,7 @@ mod gateway_commands;
 mod incremental_editions;
 mod members;
 mod provisioning;
+mod setup_calls;
 mod setup_guide;
 mod stock_tools;
 #[path = "../support/mod.rs"]

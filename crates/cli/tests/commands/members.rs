@@ -2,11 +2,14 @@
 
 use std::{sync::Barrier, thread};
 
-use frostproof_node::get_unix_ms;
-use frostproof_provision::{create_signer_token, load_signing_key};
+use frostproof_provision::load_signing_key;
 use serde_json::{Value, json};
 
-use crate::support::{Shell, call_gateway, setup_guide::SetupGuide, wait_until};
+use crate::support::{
+    Shell, call_gateway,
+    setup_guide::{SetupGuide, upload_public_shares},
+    wait_until,
+};
 
 /// `wait_for_serial` fails once a signer has refused a reload.
 const FUNCTIONS_SCRIPT: &str = r#"
@@ -338,10 +341,10 @@ fn concurrent_uploads_through_different_gateways_keep_every_share() {
     let template: Value = serde_json::from_str(&shell.run("cat alpha/public-shares.json")).unwrap();
     let barrier = Barrier::new(urls.len());
     let upload_share = |url: &str, group_id: String| {
-        let (mut body, token) = (template.clone(), create_signer_token(&key, get_unix_ms()));
+        let mut body = template.clone();
         body["shares"] = json!({group_id: template["shares"]["left-pad"]});
         barrier.wait();
-        wait_until(|| call_gateway(url, &token, "/v1/signer/public-shares", Some(&body)).0 == 204);
+        wait_until(|| upload_public_shares(url, &key, &body) == 204);
     };
     for round in 0..ROUND_COUNT {
         thread::scope(|scope| {
@@ -572,8 +575,7 @@ sed -i s/8388608/1048576/ alpha/public-shares.json"#,
     let url = shell.run("printf %s ${FROSTPROOF_URL%%,*}");
     let key = load_signing_key(shell.get_directory().join("alpha/node.key")).unwrap();
     let body = serde_json::from_str(&shell.run("cat alpha/public-shares.json")).unwrap();
-    let token = create_signer_token(&key, get_unix_ms());
-    wait_until(|| call_gateway(&url, &token, "/v1/signer/public-shares", Some(&body)).0 == 204);
+    wait_until(|| upload_public_shares(&url, &key, &body) == 204);
     let limit_count = shell.run(
         "frostproof manifest build registry/registry.toml --online --previous third/manifest.json --output-directory fourth > /dev/null
 grep -c 8388608 fourth/manifest.json",

@@ -195,12 +195,31 @@ pub fn start_all_nodes(supervisor: &mut Supervisor) {
 
 /// Makes one call, with no retry, and returns its status and its body.
 pub fn call_gateway(url: &str, token: &str, path: &str, body: Option<&Value>) -> (u16, String) {
+    send_call(
+        url,
+        &[("Authorization", format!("Bearer {token}"))],
+        path,
+        body,
+    )
+}
+
+fn send_call(
+    url: &str,
+    headers: &[(&str, String)],
+    path: &str,
+    body: Option<&Value>,
+) -> (u16, String) {
+    let headers = String::from_iter(
+        headers
+            .iter()
+            .map(|(name, value)| format!("{name}: {value}\r\n")),
+    );
     let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     let method = if body.is_some() { "POST" } else { "GET" };
     let body = body.map(Value::to_string).unwrap_or_default();
     let request = format!(
-        "{method} {path} HTTP/1.0\r\nAuthorization: Bearer {token}\r\nContent-Type: application/json\r\nContent-Length: {}\r\n\r\n{body}",
+        "{method} {path} HTTP/1.0\r\n{headers}Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{body}",
         body.len()
     );
     stream.write_all(request.as_bytes()).unwrap();

@@ -1,8 +1,12 @@
 //! The commands of `docs/guides/operator.md` and `docs/setup.md`, with free port numbers.
 
 use frostproof::cluster::reserve_ports;
+use frostproof_node::get_unix_ms;
+use frostproof_protocol::{PublicSharesUpload, Signed, SigningKey, TokenBinding};
+use frostproof_provision::create_signer_token;
+use serde_json::Value;
 
-use super::read_documented_commands;
+use super::{read_documented_commands, send_call};
 
 /// The last two are for the move of `gateway-2`.
 const GUIDE_PORTS: [u16; 13] = [
@@ -33,4 +37,21 @@ impl SetupGuide {
         };
         self.replace_ports(&read_documented_commands(page, heading).join("\n"))
     }
+}
+
+/// Makes one call without `If-Revision` to the guide's deployment, and returns its status.
+pub fn upload_public_shares(url: &str, key: &SigningKey, body: &Value) -> u16 {
+    let deployment_id = "example-registry".parse().unwrap();
+    let token = create_signer_token(key, get_unix_ms());
+    let binding = Signed::sign(TokenBinding::new(&deployment_id, &token), key);
+    let upload = PublicSharesUpload::new(&deployment_id, None, body.to_string().as_bytes());
+    let headers = [
+        ("Authorization", format!("Bearer {token}")),
+        (TokenBinding::SIGNATURE_FIELD, binding.signature.to_string()),
+        (
+            PublicSharesUpload::SIGNATURE_FIELD,
+            Signed::sign(upload, key).signature.to_string(),
+        ),
+    ];
+    send_call(url, &headers, "/v1/signer/public-shares", Some(body)).0
 }

@@ -114,7 +114,7 @@ impl Arguments {
         let files: Vec<EnrollmentFile> = read_optional_directory(self.enrollments.as_deref())?;
         let mut enrollments = Vec::from_iter(files.into_iter().map(|file| file.enrollment));
         if self.online {
-            for uploads in call_gateways(&self.connection, None, async |client| {
+            for uploads in call_gateways(&self.connection, async |client| {
                 match self.incremental && !self.collect_enrollments {
                     true => client.list_public_shares::<PublicShares>().await,
                     false => client.list_uploads().await,

@@ -23,7 +23,7 @@ use crate::{
     client_commands::connection::Connection,
     commands::{
         keys::{SignerSecrets, read_earlier_output, write_public_output},
-        online::call_gateways,
+        online::OperatorConnection,
     },
 };
 
@@ -69,7 +69,8 @@ impl Arguments {
             self.pin_registry_key(registry_key)?;
         }
         let approvals = Approvals::load(&self.get_approvals_path())?;
-        let published = (self.online.then(|| self.fetch_extract(&key, &approvals))).transpose()?;
+        let online = (self.online.then(|| self.fetch_extract(&key, &approvals))).transpose()?;
+        let (operator, published) = online.unzip();
         let manifest = match &published {
             Some(extract) => &extract.manifest,
             None => &load_manifest(&self.manifest)?,
@@ -105,11 +106,10 @@ impl Arguments {
         }
 
         let group_count = file.enrollment.body.descriptor_hashes.len();
-        if let Some(extract) = &published {
+        if let Some((operator, extract)) = operator.zip(published.as_ref()) {
             self.get_extract_files().save_extract(extract, &key)?;
-            call_gateways(&self.connection, Some(&key), async |client| {
-                client.upload_enrollment(&file.enrollment).await
-            })?;
+            operator
+                .call_gateways(async |client| client.upload_enrollment(&file.enrollment).await)?;
             file.save(&self.get_uploaded_path())?;
             println!(
                 "Enrolled in {group_count} group(s). Each starts once enough of its members have enrolled."
@@ -149,17 +149,22 @@ impl Arguments {
         }
     }
 
-    fn fetch_extract(&self, key: &SigningKey, approvals: &Approvals) -> Result<PublishedExtract> {
+    fn fetch_extract<'a>(
+        &'a self,
+        key: &'a SigningKey,
+        approvals: &Approvals,
+    ) -> Result<(OperatorConnection<'a>, PublishedExtract)> {
         let registry_keys = RegistryKeys::load(&RegistryKeys::get_path(&self.secrets.key_file))
             .context("pass --registry-key once")?;
         // Each command that approves a group validates it first.
         let validated_hashes = approvals.list_descriptor_hashes().collect();
-        (self.get_extract_files()).fetch_extract(
-            &self.connection,
-            key,
+        let operator = OperatorConnection::open(&self.connection, key, &self.manifest)?;
+        let extract = (self.get_extract_files()).fetch_extract(
+            &operator,
             &registry_keys,
             &validated_hashes,
-        )
+        )?;
+        Ok((operator, extract))
     }
 
     fn get_approvals_path(&self) -> PathBuf {

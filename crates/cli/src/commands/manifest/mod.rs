@@ -15,8 +15,8 @@ use anyhow::{Result, ensure};
 use frostproof_protocol::Manifest;
 use frostproof_provision::{CHANGES_FILE_NAME, EditionCopy, read_manifest, summarize_names};
 
-/// In an edition's directory.
-const MANIFEST_FILE_NAME: &str = "manifest.json";
+/// In an edition's directory, and in a signer's.
+pub(super) const MANIFEST_FILE_NAME: &str = "manifest.json";
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -107,7 +107,7 @@ impl PublishArguments {
                     json_signatures: Signatures::load(DigestScheme::Json, &self.directory)?,
                     changes: copy.changes,
                 };
-                let status = call_gateways(&self.connection, None, async |client| {
+                let status = call_gateways(&self.connection, async |client| {
                     export_keys_before_retirement(client, &groups, &self.directory, timeout).await;
                     let body = publication.to_canonical_bytes();
                     client
@@ -123,7 +123,7 @@ impl PublishArguments {
                     manifest: manifest.get_document(),
                     signatures: self.load_signatures(DigestScheme::Json)?,
                 };
-                let status = call_gateways(&self.connection, None, async |client| {
+                let status = call_gateways(&self.connection, async |client| {
                     let groups = &edition.manifest.groups;
                     export_keys_before_retirement(client, groups, &self.directory, timeout).await;
                     client.publish_edition(&edition, header_signature).await
@@ -164,7 +164,7 @@ pub struct StatusArguments {
 
 impl StatusArguments {
     pub fn run(self) -> Result<()> {
-        let status = call_gateways(&self.connection, None, async |client| {
+        let status = call_gateways(&self.connection, async |client| {
             client.get_manifest_status().await
         })?;
         self.output

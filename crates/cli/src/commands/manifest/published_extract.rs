@@ -14,7 +14,7 @@ use frostproof_provision::{
     read_manifest_with_base, save_manifest, validate_changes,
 };
 
-use crate::{client_commands::connection::Connection, commands::online::call_gateways};
+use crate::commands::online::OperatorConnection;
 
 /// The member's files that hold an extract.
 pub struct ExtractFiles<'a> {
@@ -36,8 +36,7 @@ impl ExtractFiles<'_> {
     /// Validates each group but those in the copy and in `validated_hashes`.
     pub fn fetch_extract(
         &self,
-        connection: &Connection,
-        key: &SigningKey,
+        operator: &OperatorConnection,
         registry_keys: &RegistryKeys,
         validated_hashes: &HashSet<Hash>,
     ) -> Result<PublishedExtract> {
@@ -46,9 +45,9 @@ impl ExtractFiles<'_> {
         let installed = self.read_later_file(copied.as_ref())?;
         let base = installed.as_ref().or(copied.as_ref());
         let base_hash = base.map_or(Hash([0; 32]), |base| base.get_content_digest().0);
-        let body = call_gateways(connection, Some(key), async |client| {
-            client.get_signer_manifest_or_change(base_hash).await
-        })?;
+        let key = operator.key;
+        let body = operator
+            .call_gateways(async |client| client.get_signer_manifest_or_change(base_hash).await)?;
         let (signer_key, is_incremental) = (get_public_key(key), SignedChange::is_encoding(&body));
         let manifest = if is_incremental {
             SignedChange::decode(&body)?.verify(base, registry_keys, Some(signer_key))?
@@ -56,6 +55,7 @@ impl ExtractFiles<'_> {
             let extract: SignedManifest = parse_json(&body).context("the gateway's extract")?;
             extract.verify(base, registry_keys, Some(signer_key))?.0
         };
+        operator.check_deployment(&manifest)?;
         validate_changes(copied.as_ref(), &manifest, |hash| {
             validated_hashes.contains(hash)
         })?;

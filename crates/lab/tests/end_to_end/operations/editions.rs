@@ -12,7 +12,9 @@ use frostproof_lab::{
     harness::{WAIT_TIMEOUT, wait_until},
 };
 use frostproof_node::get_unix_ms;
-use frostproof_protocol::{Manifest, ManifestDocument, Signed, SigningKey, get_public_key};
+use frostproof_protocol::{
+    Manifest, ManifestDocument, Signed, SigningKey, TokenBinding, get_public_key,
+};
 use frostproof_provision::{
     create_signer_token, load_signing_key, publication::Signatures, read_manifest, save_manifest,
 };
@@ -420,10 +422,16 @@ async fn gateway_that_cannot_verify_the_edition_gives_no_final_rejection_until_i
             wait_until(expected_code, has_code).await.unwrap();
         }
     }
-    let token = create_signer_token(&SigningKey::from_bytes(&[1; 32]), get_unix_ms());
+    let key = SigningKey::from_bytes(&[1; 32]);
+    let token = create_signer_token(&key, get_unix_ms());
+    let binding = Signed::sign(
+        TokenBinding::new(&edition.manifest.deployment_id, &token),
+        &key,
+    );
     for (url, expected_status) in [(&urls[2], 503), (&urls[0], 403)] {
         let call = http
             .get(format!("{url}/v1/signer/manifest"))
+            .header(TokenBinding::SIGNATURE_FIELD, binding.signature.to_string())
             .bearer_auth(&token);
         assert_eq!(call.send().await.unwrap().status(), expected_status);
     }

@@ -114,10 +114,13 @@ pub fn create_operator_client(
     unix_ms: u64,
 ) -> Result<Client> {
     let token = create_signer_token(key, unix_ms);
-    Ok(Client::new(ClientOptions::new(
-        &cluster.cluster.gateway_urls,
-        Some(&token),
-    ))?)
+    let mut options = ClientOptions::new(&cluster.cluster.gateway_urls, Some(&token));
+    options.operator_identity = Some(frostproof_client::OperatorIdentity {
+        key: key.clone(),
+        deployment_id: frostproof_provision::ManifestPreamble::read(&cluster.cluster.manifest)?
+            .deployment_id,
+    });
+    Ok(Client::new(options)?)
 }
 
 /// Does what `manifest enroll --online --registry-gateways --yes` does. The signer gets no signal.
