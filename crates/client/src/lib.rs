@@ -57,7 +57,7 @@ pub use frostproof_protocol::{
 pub use http::parse_retry_after;
 pub use job_identity::JobIdentity;
 pub use lookups::{RequestFilter, TokenLimits, TokenScope};
-pub use manifest::{ManifestStatus, NodeSerial, Uploads};
+pub use manifest::{ManifestStatus, NodeSerial, PublicationOptions, Uploads};
 pub use operator::OperatorIdentity;
 pub use options::ClientOptions;
 pub use publishers::Publisher;

@@ -38,6 +38,24 @@ pub struct Uploads<S> {
     pub enrollment: Option<Signed<Enrollment>>,
 }
 
+/// What a publication sends beside the edition.
+#[derive(Clone, Debug, Default)]
+pub struct PublicationOptions {
+    /// The registry's signature of the edition's header.
+    pub header_signature: Option<Signature>,
+    /// The entries whose retirement the edition may undo.
+    pub reinstated_names: Vec<Name>,
+}
+
+impl From<Option<Signature>> for PublicationOptions {
+    fn from(header_signature: Option<Signature>) -> Self {
+        Self {
+            header_signature,
+            ..Self::default()
+        }
+    }
+}
+
 /// These calls need an admin token.
 impl Client {
     /// Returns once the edition is committed.
@@ -50,33 +68,37 @@ impl Client {
         self.publish_edition(signed_manifest, None).await
     }
 
-    /// Like [`Self::publish_manifest`], with the registry's signature of the edition's header.
+    /// Like [`Self::publish_manifest`], with `options`.
     pub async fn publish_edition(
         &self,
         signed_manifest: &impl Serialize,
-        header_signature: Option<Signature>,
+        options: impl Into<PublicationOptions>,
     ) -> Result<ManifestStatus, Error> {
         let call = Call::new(Method::PUT, &["manifest"]).set_body(signed_manifest);
-        self.execute_publication(call, header_signature).await
+        self.execute_publication(call, options.into()).await
     }
 
     /// Like [`Self::publish_edition`], with the encoding of an `IncrementalPublication`.
     pub async fn publish_incremental_edition(
         &self,
         publication: Vec<u8>,
-        header_signature: Option<Signature>,
+        options: impl Into<PublicationOptions>,
     ) -> Result<ManifestStatus, Error> {
         let call = Call::new(Method::PUT, &["manifest"])
             .set_encoded_body("application/octet-stream", publication);
-        self.execute_publication(call, header_signature).await
+        self.execute_publication(call, options.into()).await
     }
 
     async fn execute_publication(
         &self,
         mut call: Call,
-        header_signature: Option<Signature>,
+        options: PublicationOptions,
     ) -> Result<ManifestStatus, Error> {
-        if let Some(signature) = header_signature {
+        if !options.reinstated_names.is_empty() {
+            let names = Vec::from_iter(options.reinstated_names.iter().map(|name| &**name));
+            call = call.add_header("reinstated-entries", &names.join(","))?;
+        }
+        if let Some(signature) = options.header_signature {
             call = call.add_header("edition-header-signature", &signature.to_string())?;
         }
         self.execute_lookup(call.mark_publication().set_wait(PUBLICATION_WAIT_SECONDS))

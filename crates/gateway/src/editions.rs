@@ -11,7 +11,7 @@ use frostproof_protocol::{
     wire::{decode_message, encode_message},
 };
 use frostproof_provision::{
-    ChainedChange, IncrementalPublication,
+    ChainedChange, IncrementalPublication, check_enrollments_remain,
     publication::{DigestScheme, RegistryKeys, Signatures},
     validate_manifest_update,
 };
@@ -209,6 +209,7 @@ pub fn check_successor(current: &Manifest, next: &Manifest) -> Result<()> {
     let [current_serial, next_serial] =
         [current, next].map(|edition| edition.get_document().serial);
     validate_manifest_update(current, next)
+        .and_then(|()| check_enrollments_remain(current, next))
         .with_context(|| format!("serial {next_serial} cannot follow serial {current_serial}"))?;
     // Signers and coordinators fetch editions only from the gateways that they know. The revocation
     // of a stolen key takes precedence.

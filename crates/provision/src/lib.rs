@@ -3,7 +3,8 @@
 //! This crate owns every file that a node is given before it starts. Of the frostproof crates it
 //! depends only on `protocol`. Its functions block, and leave no thread behind.
 //!
-//! - For the registry, `edition` builds an edition from its plan, and `publication` signs it.
+//! - For the registry, `edition` builds an edition from its plan, `transition` says whom it lets in,
+//!   and `publication` signs it.
 //! - For a signer's operator, there are `key_files`, `import`, `enrollment` and `approvals`.
 //! - For every node, `loader` loads an edition, `validation` checks it, `update` limits what it may
 //!   change, and `edition_copy` stores it.
@@ -23,6 +24,7 @@ mod polynomial;
 pub mod publication;
 mod signed_change;
 mod signer_token;
+mod transition;
 mod unsaved_edition;
 mod update;
 mod validation;
@@ -50,6 +52,7 @@ pub use manifest_files::{
 };
 pub use signed_change::{IncrementalPublication, SignedChange};
 pub use signer_token::{create_signer_token, verify_signer_token};
+pub use transition::{Transition, check_enrollments_remain, iter_groups_below_threshold};
 pub use unsaved_edition::{has_unsaved_edition, mark_unsaved_edition};
 pub use update::{check_extract_update, check_manifest_update};
 pub use validation::{

@@ -28,6 +28,7 @@ const MAX_PUBLICATION_BYTES: usize = 96 << 20;
 const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Outside the body, in which release 0.3.0 rejects an unknown field.
 const HEADER_SIGNATURE_FIELD: &str = "Edition-Header-Signature";
+const REINSTATED_ENTRIES_FIELD: &str = "Reinstated-Entries";
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct ManifestStatus {
@@ -107,6 +108,8 @@ impl ManifestStatus {
     params(
         ("Edition-Header-Signature" = Option<String>, Header, nullable = false,
             description = "The `header.signature` in the `edition-header.json` of `manifest sign`."),
+        ("Reinstated-Entries" = Option<String>, Header, nullable = false,
+            description = "The names, separated by commas, of the entries whose retirement the edition may undo."),
         WaitQuery,
     ),
     request_body(
@@ -131,11 +134,24 @@ pub(super) async fn publish_manifest(
 ) -> Result<Json<ManifestStatus>, Problem> {
     let deadline = query.compute_deadline(caller.received_at)?;
     let header_signature = parse_header(&headers, HEADER_SIGNATURE_FIELD)?;
+    let names: Option<String> = parse_header(&headers, REINSTATED_ENTRIES_FIELD)?;
+    let reinstated_names = (names.iter().flat_map(|names| names.split(',')))
+        .map(|name| name.trim().parse())
+        .collect::<Result<_, _>>()
+        .map_err(|cause| {
+            Problem::from_malformed(format_args!(
+                "the {REINSTATED_ENTRIES_FIELD} header: {cause}"
+            ))
+        })?;
     let (body, body_permit) = bodies
         .read_body(&caller, body, MAX_PUBLICATION_BYTES)
         .await?;
-    let publication =
-        (state.editions).publish_edition(body, header_signature, caller.token.token_hash);
+    let publication = (state.editions).publish_edition(
+        body,
+        header_signature,
+        caller.token.token_hash,
+        reinstated_names,
+    );
     // A task, so that a client's timeout does not restart a long publication.
     let publication = tokio::spawn(async move {
         let _body_permit = body_permit;

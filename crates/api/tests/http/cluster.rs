@@ -329,19 +329,25 @@ pub fn merge_fields(mut object: Value, mut fields: Value) -> Value {
     object
 }
 
-/// `group-0` and `group-1` accept token clients; `group-2` accepts only the requester `client`.
-/// The tests replace `Cluster::manifest` themselves.
-struct FixedEditions;
+/// Runs any manifest that is published, whatever has happened to the token.
+struct ModelEditions(watch::Sender<Arc<Manifest>>);
 
-impl frostproof_api::EditionService for FixedEditions {
+impl frostproof_api::EditionService for ModelEditions {
     fn publish_edition(
         &self,
-        _: Bytes,
+        body: Bytes,
         _: Option<frostproof_protocol::Signature>,
         _: frostproof_protocol::Hash,
+        _: Vec<frostproof_protocol::Name>,
     ) -> BoxFuture<'static, Result<u64, frostproof_api::PublicationError>> {
-        let cause = "the modelled log takes no publication".to_owned();
-        Box::pin(async { Err(frostproof_api::PublicationError::Refused(cause)) })
+        let result = Manifest::from_json(&body).map(|manifest| {
+            let serial = manifest.get_document().serial;
+            self.0.send_replace(Arc::new(manifest));
+            serial
+        });
+        Box::pin(
+            async move { result.map_err(|error| PublicationError::Refused(error.to_string())) },
+        )
     }
 
     fn wait_for_load(&self) -> BoxFuture<'_, ()> {
@@ -353,6 +359,7 @@ impl frostproof_api::EditionService for FixedEditions {
     }
 }
 
+/// `group-0` and `group-1` accept token clients; `group-2` accepts only the requester `client`.
 pub struct Cluster {
     pub fixture: Fixture,
     pub manifest: watch::Sender<Arc<Manifest>>,
@@ -466,7 +473,7 @@ impl Cluster {
         let context = ApiContext {
             publisher: Publisher::open(reloads.get_installer(), data_dir),
             replica: replica.clone(),
-            editions: Arc::new(FixedEditions),
+            editions: Arc::new(ModelEditions(self.manifest.clone())),
             reader: self.log.lock().unwrap().stores[gateway_index]
                 .0
                 .get_reader(),

@@ -183,12 +183,24 @@ async fn requests_of_a_revoked_token_are_listed_by_its_id() {
 #[tokio::test]
 async fn publication_does_not_start_after_the_revocation_of_its_token() {
     let (cluster, _leader, follower) = Cluster::start(Default::default()).await;
-    let publish_edition =
-        |client: &Client| Reply::fetch(client.build_call(Method::PUT, "/v1/manifest"));
+    let get_serial = || cluster.manifest.borrow().get_document().serial;
+    let (serial, mut document) = (
+        get_serial(),
+        cluster.manifest.borrow().get_document().clone(),
+    );
+    document.serial += 1;
+    let publish_edition = |client: &Client| {
+        let call = client.build_call(Method::PUT, "/v1/manifest");
+        Reply::fetch(call.body(json!(document).to_string()))
+    };
     let (client, issued) = issue_token(&follower.client, json!({"admin": true})).await;
-    (publish_edition(&client).await).expect_problem(400, "manifest_refused");
+    client.get("/v1/tokens").await.expect_status(200);
     cluster.commit_command(create_revocation(&issued));
-    (publish_edition(&client).await).expect_problem(401, "unauthenticated");
+    let reply = publish_edition(&client).await;
+    assert_eq!(get_serial(), serial);
+    reply.expect_problem(401, "unauthenticated");
+    publish_edition(&follower.client).await.expect_status(200);
+    assert_eq!(get_serial(), serial + 1);
 }
 
 #[tokio::test]

@@ -35,3 +35,56 @@ frostproof keys import second --online 2> error.txt
 grep 'Signing for deployment example-registry' error.txt"#,
     );
 }
+
+/// `build SERIAL PREVIOUS_SERIAL OPTION...` builds and signs the plan.
+const BUILD_SCRIPT: &str = r#"
+build() {
+  serial=$1 previous=$2; shift 2
+  sed -i "s/^serial = .*/serial = $serial/" registry/registry.toml
+  frostproof manifest build registry/registry.toml --previous registry/edition-$previous \
+    --output-directory registry/edition-$serial "$@" &&
+  frostproof manifest sign registry/edition-$serial --key-file offline/registry.key
+}
+"#;
+
+#[test]
+fn older_plan_or_edition_reinstates_no_signer_without_the_option() {
+    let mut shell = start_deployment();
+    shell.run(BUILD_SCRIPT);
+    shell.run(
+        r#"cp registry/registry.toml old.toml
+sed -i 's/name = "\(beta\|gamma\)",/& retired = true,/' registry/registry.toml
+build 3 2 --online > output.txt
+grep -x 'Retires signer beta, signer gamma.' output.txt
+test "$(grep -c 'Group left-pad CANNOT SIGN' output.txt)" = 2
+frostproof manifest publish registry/edition-3
+cp old.toml registry/registry.toml
+cause='signer gamma: the edition undoes a retirement'
+expect_failure "$cause" build 4 3 --online --reinstate beta
+build 4 2 --online
+expect_failure "$cause" frostproof manifest publish registry/edition-4 --reinstate beta
+build 5 3 --online --reinstate beta --reinstate gamma > output.txt
+grep -x 'Reinstates signer beta, signer gamma.' output.txt
+frostproof manifest publish registry/edition-5 --reinstate beta --reinstate gamma
+frostproof manifest publish registry/edition-5"#,
+    );
+}
+
+#[test]
+fn edition_that_drops_an_enrollment_is_refused() {
+    let mut shell = start_deployment();
+    shell.run(BUILD_SCRIPT);
+    shell.run(
+        r#"build 3 2 --online
+frostproof manifest publish registry/edition-3
+build 4 2
+cause='the edition drops its enrollment in left-pad'
+expect_failure "$cause" frostproof manifest check registry/edition-4 --previous registry/edition-3
+expect_failure "$cause" frostproof manifest publish registry/edition-4
+build 5 3
+frostproof manifest publish registry/edition-5
+cd alpha
+expect_failure 'an extract needs --key-file' frostproof manifest check ../registry/edition-5/signers/alpha.json
+frostproof manifest check ../registry/edition-5/signers/alpha.json --key-file node.key --shares-file shares.json"#,
+    );
+}

@@ -6,8 +6,12 @@ use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use frostproof_api::{EditionService, PublicationError};
 use frostproof_distribution::Publisher;
-use frostproof_protocol::{Canonical, Hash, Manifest, PublicKey, Signature, json::parse_json};
-use frostproof_provision::{IncrementalPublication, publication::SignedManifest, summarize_names};
+use frostproof_protocol::{
+    Canonical, Hash, Manifest, Name, PublicKey, Signature, json::parse_json,
+};
+use frostproof_provision::{
+    IncrementalPublication, Transition, publication::SignedManifest, summarize_names,
+};
 use frostproof_replication::{PrepareError, ReadBarrierError, Replica};
 use frostproof_store::{Command, EDITION_COMMAND_VERSION, EditionCommands, Response, StoreReader};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
@@ -42,10 +46,14 @@ pub(super) struct EditionLog {
 }
 
 /// Who vouches for an edition.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) enum Authority {
-    /// The registry's signature, and the admin token with this hash.
-    Token(Hash),
+    /// The registry's signature, and the admin token with this hash, whose holder has named the
+    /// retirements that the edition may undo.
+    Token {
+        token_hash: Hash,
+        reinstated_names: Vec<Name>,
+    },
     /// The gateways' files.
     Files,
 }
@@ -86,9 +94,9 @@ impl EditionLog {
             self.read_barrier()
                 .await
                 .map_err(create_unavailable_error)?;
-            let (log, planned) = (self.clone(), edition.clone());
+            let (log, planned, planner) = (self.clone(), edition.clone(), authority.clone());
             let Some(EditionCommands { chunks, commit, .. }) =
-                run_blocking(move || log.plan_commands(&planned, authority)).await?
+                run_blocking(move || log.plan_commands(&planned, &planner)).await?
             else {
                 return Ok(());
             };
@@ -104,7 +112,7 @@ impl EditionLog {
             })
             .await?;
             let commit = match authority {
-                Authority::Token(token_hash) => commit.require_token(token_hash),
+                Authority::Token { token_hash, .. } => commit.require_token(token_hash),
                 Authority::Files => commit,
             };
             match self.propose_command(commit).await? {
@@ -132,7 +140,7 @@ impl EditionLog {
         self,
         body: Bytes,
         header_signature: Option<Signature>,
-        token_hash: Hash,
+        authority: Authority,
     ) -> Result<u64, PublicationError> {
         let verify = || {
             let (log, body) = (self.clone(), body.clone());
@@ -151,8 +159,7 @@ impl EditionLog {
         }
         let edition = edition.ok_or_else(|| self.describe_missing_base())?;
         let serial = edition.manifest.get_document().serial;
-        self.commit_edition(edition, Authority::Token(token_hash))
-            .await?;
+        self.commit_edition(edition, authority).await?;
         Ok(serial)
     }
 
@@ -205,7 +212,7 @@ impl EditionLog {
     fn plan_commands(
         &self,
         edition: &Edition,
-        authority: Authority,
+        authority: &Authority,
     ) -> Result<Option<EditionCommands>, PublicationError> {
         if self.reader.get_command_version() < EDITION_COMMAND_VERSION {
             return Err(create_unavailable_error(
@@ -238,7 +245,13 @@ impl EditionLog {
             }
         }
         check_successor(&running, &edition.manifest).map_err(create_refusal)?;
-        if let Authority::Token(_) = authority {
+        if let Authority::Token {
+            reinstated_names, ..
+        } = authority
+        {
+            // The build may have had an earlier edition as `--previous`.
+            (Transition::new(&running, &edition.manifest).check_reinstatements(reinstated_names))
+                .map_err(|error| create_refusal(error.into()))?;
             // Not final, since a report can be a second old.
             (FileReports(self.publisher.list_reported_files()).check_pinned_keys(edition))
                 .map_err(create_unavailable_error)?;
@@ -324,10 +337,15 @@ impl EditionService for EditionLog {
         body: Bytes,
         header_signature: Option<Signature>,
         token_hash: Hash,
+        reinstated_names: Vec<Name>,
     ) -> BoxFuture<'static, Result<u64, PublicationError>> {
+        let authority = Authority::Token {
+            token_hash,
+            reinstated_names,
+        };
         (self
             .clone()
-            .publish_signed_manifest(body, header_signature, token_hash))
+            .publish_signed_manifest(body, header_signature, authority))
         .boxed()
     }
 }

@@ -3,3 +3,4 @@
 mod incremental;
 mod loading;
 mod terms;
+mod transitions;

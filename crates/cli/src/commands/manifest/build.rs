@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow};
 use frostproof_node::load_config;
-use frostproof_protocol::Manifest;
+use frostproof_protocol::{Manifest, Name};
 use frostproof_provision::{
-    EditionCopy, EnrollmentFile, PublicShares, check_enrollments, check_new_enrollments,
+    EditionCopy, EnrollmentFile, PublicShares, Transition, check_enrollments,
+    check_new_enrollments,
     edition::{
         Plan, build_manifest, check_successors, read_submissions, remove_unready_groups,
         save_signer_extracts,
@@ -53,6 +54,9 @@ pub struct Arguments {
     /// Leave out such groups although the plan retires or restricts another, which they do not succeed
     #[arg(long, requires = "online")]
     no_successors: bool,
+    /// Let the plan undo the retirement of this entry of --previous; may be repeated
+    #[arg(long = "reinstate", value_name = "NAME", requires = "previous")]
+    reinstated_names: Vec<Name>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -67,6 +71,11 @@ impl Arguments {
         // in an earlier group. They may be down until this edition is installed.
         if !self.draft && !self.online {
             check_new_enrollments(&manifest, previous.as_ref())?;
+        }
+        if let Some(previous) = &previous {
+            let transition = Transition::new(previous, &manifest);
+            transition.check_reinstatements(&self.reinstated_names)?;
+            print!("{transition}");
         }
         if let Some(previous) = previous.filter(|_| self.incremental) {
             return self.save_changes(previous, manifest);

@@ -6,8 +6,10 @@ use anyhow::{Context, Result, ensure};
 use frostproof_node::load_config;
 use frostproof_protocol::{Manifest, get_public_key};
 use frostproof_provision::{
+    Transition,
     approvals::Approvals,
-    check_enrollments, check_extract_update, check_manifest_update, check_own_shares,
+    check_enrollments, check_enrollments_remain, check_extract_update, check_manifest_update,
+    check_own_shares,
     edition::{Plan, report_providers},
     load_key_shares, load_signing_key, summarize_names, validate_manifest,
 };
@@ -57,9 +59,14 @@ pub fn check_edition(arguments: &Arguments) -> Result<()> {
     {
         match &key {
             Some(key) => check_extract_update(&previous, &manifest, key),
-            None => check_manifest_update(&previous, &manifest),
+            None => check_manifest_update(&previous, &manifest)
+                .and_then(|()| check_enrollments_remain(&previous, &manifest)),
         }
         .with_context(get_path)?;
+        // An extract has only the entries that its groups list.
+        if key.is_none() {
+            print!("{}", Transition::new(&previous, &manifest));
+        }
     }
     let conclusion = match (key, &arguments.key_file, &arguments.shares_file) {
         (Some(key), Some(key_file), Some(shares_file)) => {
@@ -79,7 +86,12 @@ pub fn check_edition(arguments: &Arguments) -> Result<()> {
             format!("the shares of {} match", signer.name)
         }
         _ => {
-            check_enrollments(&manifest).with_context(get_path)?;
+            check_enrollments(&manifest).with_context(|| {
+                format!(
+                    "{} (an extract needs --key-file and --shares-file)",
+                    get_path()
+                )
+            })?;
             "every member has enrolled".to_owned()
         }
     };

@@ -13,7 +13,9 @@ use std::{path::Path, process::ExitCode};
 
 use anyhow::{Result, ensure};
 use frostproof_protocol::Manifest;
-use frostproof_provision::{CHANGES_FILE_NAME, EditionCopy, read_manifest, summarize_names};
+use frostproof_provision::{
+    CHANGES_FILE_NAME, EditionCopy, iter_groups_below_threshold, read_manifest, summarize_names,
+};
 
 /// In an edition's directory, and in a signer's.
 pub(super) const MANIFEST_FILE_NAME: &str = "manifest.json";
@@ -104,9 +106,10 @@ fn describe_changes(previous: &Manifest, manifest: &Manifest) -> String {
     )
 }
 
+/// Also names each group that cannot sign because of retirements.
 fn describe_manifest(manifest: &Manifest) -> String {
     let document = manifest.get_document();
-    format!(
+    let summary = format!(
         "Deployment {}, serial {}: {} group(s), {} signer(s), {} coordinator(s), {} gateway(s), {} requester(s).",
         document.deployment_id,
         document.serial,
@@ -115,5 +118,8 @@ fn describe_manifest(manifest: &Manifest) -> String {
         document.coordinators.len(),
         document.gateways.len(),
         document.requesters.len()
-    )
+    );
+    let warnings = iter_groups_below_threshold(manifest)
+        .map(|id| format!("\nGroup {id} CANNOT SIGN: too many of its members are retired."));
+    summary + &String::from_iter(warnings)
 }

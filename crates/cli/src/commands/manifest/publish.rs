@@ -3,11 +3,11 @@
 use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::{Context, Result, bail};
-use frostproof_client::ManifestStatus;
+use frostproof_client::{ManifestStatus, PublicationOptions};
 use frostproof_formats::compute_key_id;
-use frostproof_protocol::{Canonical, Hash, Signature, Signed};
+use frostproof_protocol::{Canonical, Hash, Name, Signed};
 use frostproof_provision::{
-    IncrementalPublication, load_signing_key,
+    IncrementalPublication, Transition, load_signing_key,
     publication::{
         DigestScheme, EDITION_HEADER_FILE_NAME, SIGNATURES_FILE_NAME, Signatures, SignedManifest,
         load_edition_header, save_edition_header,
@@ -62,6 +62,7 @@ impl SignArguments {
         println!("{}", describe_manifest(&manifest));
         if let Some(previous) = &previous {
             println!("{}", describe_changes(previous, &manifest));
+            print!("{}", Transition::new(previous, &manifest));
         }
         for gateway in &manifest.get_document().gateways {
             println!(
@@ -91,6 +92,9 @@ pub struct PublishArguments {
     /// The directory that `manifest sign` has signed
     #[arg(value_name = "DIR")]
     directory: PathBuf,
+    /// Let the edition undo the committed retirement of this entry; may be repeated
+    #[arg(long = "reinstate", value_name = "NAME")]
+    reinstated_names: Vec<Name>,
     #[command(flatten)]
     connection: Connection,
 }
@@ -100,7 +104,7 @@ impl PublishArguments {
         let timeout = self.connection.get_setup_timeout();
         let (serial, status) = match find_incremental_edition(&self.directory)? {
             Some(copy) => {
-                let header_signature = self.load_header_signature(copy.digest)?;
+                let options = self.load_options(copy.digest)?;
                 let groups = copy.list_changed_groups()?;
                 let publication = IncrementalPublication {
                     record_signatures: self.load_signatures(DigestScheme::Records)?,
@@ -110,15 +114,13 @@ impl PublishArguments {
                 let status = call_gateways(&self.connection, async |client| {
                     export_keys_before_retirement(client, &groups, &self.directory, timeout).await;
                     let body = publication.to_canonical_bytes();
-                    client
-                        .publish_incremental_edition(body, header_signature)
-                        .await
+                    client.publish_incremental_edition(body, options).await
                 })?;
                 (copy.serial, status)
             }
             None => {
                 let manifest = read_edition(&self.directory)?;
-                let header_signature = self.load_header_signature(manifest.get_digest())?;
+                let options = self.load_options(manifest.get_digest())?;
                 let edition = SignedManifest {
                     manifest: manifest.get_document(),
                     signatures: self.load_signatures(DigestScheme::Json)?,
@@ -126,7 +128,7 @@ impl PublishArguments {
                 let status = call_gateways(&self.connection, async |client| {
                     let groups = &edition.manifest.groups;
                     export_keys_before_retirement(client, groups, &self.directory, timeout).await;
-                    client.publish_edition(&edition, header_signature).await
+                    client.publish_edition(&edition, options).await
                 })?;
                 (edition.manifest.serial, status)
             }
@@ -146,11 +148,14 @@ impl PublishArguments {
         })
     }
 
-    /// Release 0.3.0 signs no header, and leaves that of an earlier edition in the directory.
-    fn load_header_signature(&self, digest: Hash) -> Result<Option<Signature>> {
-        Ok((load_edition_header(&self.directory)?)
-            .filter(|header| header.body.digest == digest)
-            .map(|header| header.signature))
+    fn load_options(&self, digest: Hash) -> Result<PublicationOptions> {
+        // Release 0.3.0 signs no header, and leaves that of an earlier edition in the directory.
+        let header =
+            load_edition_header(&self.directory)?.filter(|header| header.body.digest == digest);
+        Ok(PublicationOptions {
+            header_signature: header.map(|header| header.signature),
+            reinstated_names: self.reinstated_names.clone(),
+        })
     }
 }
 
