@@ -3,7 +3,7 @@
 use std::{
     fs,
     net::TcpListener,
-    os::fd::OwnedFd,
+    os::{fd::OwnedFd, unix::fs::PermissionsExt},
     path::{Path, PathBuf},
     process::{Child, Command},
     time::{Duration, Instant},
@@ -18,8 +18,11 @@ use frostproof_lab::{
 use serde_json::json;
 use tokio::task::JoinSet;
 
-use crate::support::{TestCluster, create_request, get_repository_path, run_command};
+use crate::support::{
+    TestCluster, TestDirectory, create_request, get_repository_path, run_command,
+};
 
+const CONFIG_PATH: &str = "deploy/haproxy/haproxy.cfg";
 const PATH_PREFIX: &str = "/signing";
 
 /// Dropping it kills the process.
@@ -27,6 +30,7 @@ pub struct Proxy {
     process: Child,
     /// With the path prefix.
     pub url: String,
+    _socket_directory: tempfile::TempDir,
 }
 
 impl Proxy {
@@ -35,6 +39,20 @@ impl Proxy {
     }
 
     pub fn start_in(directory: &Path, gateway_urls: &[String]) -> Self {
+        Self::start_with_config(directory, gateway_urls, &get_repository_path(CONFIG_PATH))
+    }
+
+    fn start_with_config(directory: &Path, gateway_urls: &[String], config_file: &Path) -> Self {
+        // HAProxy's user may be unable to enter `directory`.
+        let socket_directory = (tempfile::Builder::new()
+            .permissions(fs::Permissions::from_mode(0o711)))
+        .tempdir_in("/tmp")
+        .unwrap();
+        let [user, group] = ["-un", "-gn"].map(|option| {
+            let other_user = rustix::process::geteuid().is_root().then_some("nobody");
+            let output = Command::new("id").arg(option).args(other_user).output();
+            String::from_utf8(output.unwrap().stdout).unwrap()
+        });
         let get_path = |name: &str| -> PathBuf { directory.join(name) };
         let (certificate_file, key_file) = (get_path("proxy.pem"), get_path("proxy.pem.key"));
         #[rustfmt::skip]
@@ -54,17 +72,26 @@ impl Proxy {
         });
         let process = Command::new("haproxy")
             .args(["-db", "-f"])
-            .arg(get_repository_path("deploy/haproxy/haproxy.cfg"))
+            .arg(config_file)
+            .env("FROSTPROOF_USER", user.trim())
+            .env("FROSTPROOF_GROUP", group.trim())
             .env("FROSTPROOF_LISTEN", "fd@0")
             .env("FROSTPROOF_CERTIFICATE", &certificate_file)
             .env("FROSTPROOF_PATH_PREFIX", PATH_PREFIX)
-            .env("FROSTPROOF_SOCKET", get_path("proxy.sock"))
+            .env(
+                "FROSTPROOF_SOCKET",
+                socket_directory.path().join("proxy.sock"),
+            )
             .envs(addresses)
             .stdin(OwnedFd::from(listener))
             .stderr(fs::File::create(get_path("proxy.log")).unwrap())
             .spawn()
             .unwrap();
-        Self { process, url }
+        Self {
+            process,
+            url,
+            _socket_directory: socket_directory,
+        }
     }
 }
 
@@ -156,4 +183,57 @@ async fn stock_tool_haproxy_completes_a_download_for_a_very_slow_reader() {
         tokio::time::sleep(delay.min(SLOW_DURATION.saturating_sub(started_at.elapsed()))).await;
     }
     assert_eq!(missing_bytes, 0, "the download was truncated");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs haproxy and openssl"]
+async fn stock_tool_haproxy_drops_root_and_verifies_the_gateways_name() -> Result<()> {
+    let test_directory = TestDirectory::create();
+    let directory = test_directory.get_path();
+    let (certificate_file, key_file) =
+        (directory.join("gateway.pem"), directory.join("gateway.key"));
+    #[rustfmt::skip]
+    run_command("openssl", &[
+        &"req", &"-x509", &"-newkey", &"ec", &"-pkeyopt", &"ec_paramgen_curve:P-256", &"-nodes", &"-subj", &"/CN=gateway",
+        &"-addext", &"subjectAltName=DNS:gateway.example", &"-keyout", &key_file, &"-out", &certificate_file,
+    ])?;
+    let address = format!("127.0.0.1:{}", frostproof::cluster::reserve_ports(1)?[0]);
+    let _gateway = (tokio::process::Command::new("openssl"))
+        .args(["s_server", "-quiet", "-www", "-accept", &address])
+        .args(["-cert", "gateway.pem", "-key", "gateway.key"])
+        .current_dir(&directory)
+        .kill_on_drop(true)
+        .spawn()?;
+    let config = fs::read_to_string(get_repository_path(CONFIG_PATH))?;
+    let (_, comment) = config
+        .split_once("add to each default-server line: ")
+        .unwrap();
+    let options = (comment.lines().next().unwrap()).replace("FILE", "$CA");
+    let http = create_client_builder()
+        .tls_danger_accept_invalid_certs(true)
+        .build()?;
+    for (name, is_accepted) in [("gateway.example", true), ("other.example", false)] {
+        let options =
+            (options.replace("NAME", name)).replace("$CA", certificate_file.to_str().unwrap());
+        let config_file = directory.join("haproxy.cfg");
+        fs::write(
+            &config_file,
+            config.replace(
+                "    default-server ",
+                &format!("    default-server {options} "),
+            ),
+        )?;
+        let proxy = Proxy::start_with_config(&directory, &vec![address.clone(); 3], &config_file);
+        let has_expected_result = async || {
+            let response = http.get(format!("{}/v1/tokens", proxy.url)).send().await?;
+            let log = fs::read_to_string(directory.join("proxy.log"))?;
+            let is_success = response.status().is_success();
+            assert!(is_accepted || !is_success, "the proxy accepted {name}");
+            Ok((is_success || !is_accepted && log.contains("SSL handshake failure")).then_some(()))
+        };
+        wait_until("the proxy has checked the certificate", has_expected_result).await?;
+        let status = fs::read_to_string(format!("/proc/{}/status", proxy.process.id()))?;
+        assert!(!status.contains("\nUid:\t0\t"), "{status}");
+    }
+    Ok(())
 }
