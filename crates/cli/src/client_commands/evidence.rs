@@ -104,14 +104,20 @@ impl PublishArguments {
         let (exclusions, bans) = list_misconduct(&client, self.group.as_ref()).await?;
         let ids = (exclusions.iter().map(|exclusion| exclusion.evidence_id))
             .chain(bans.iter().map(|ban| ban.evidence_id));
-        let publish_evidence = async |id| {
-            (self.publish_evidence(&client, &manifest, id).await)
-                .with_context(|| format!("evidence {id}"))
+        let fetch_all = || {
+            let fetch_evidence = async |id| {
+                (self.fetch_proven_evidence(&client, &manifest, id).await)
+                    .with_context(|| format!("evidence {id}"))
+            };
+            (stream::iter(ids.clone()).map(fetch_evidence)).buffered(MAX_CONCURRENT_DOWNLOADS)
         };
-        let items: Vec<_> = (stream::iter(ids).map(publish_evidence))
-            .buffered(MAX_CONCURRENT_DOWNLOADS)
-            .try_collect()
-            .await?;
+        // A refusal must leave no bundle, since each discloses its message. They may not all fit the memory.
+        fetch_all().try_for_each(async |_| Ok(())).await?;
+        let write_evidence = async |(files, item): (EvidenceFiles, IndexItem)| {
+            files.write_to(&self.output_directory.join(item.evidence_id.to_string()))?;
+            Ok(item)
+        };
+        let items: Vec<_> = fetch_all().and_then(write_evidence).try_collect().await?;
         // The index is last, so that it never lists a missing file.
         let directory = &self.output_directory;
         let index = serde_json::json!({"manifest": "manifest.json", "items": items});
@@ -130,13 +136,13 @@ impl PublishArguments {
         Ok(())
     }
 
-    /// Writes nothing that is not proven, since a published accusation is hard to retract.
-    async fn publish_evidence(
+    /// Returns nothing that is not proven, since a published accusation is hard to retract.
+    async fn fetch_proven_evidence(
         &self,
         client: &Client,
         manifest: &Manifest,
         id: Hash,
-    ) -> Result<IndexItem> {
+    ) -> Result<(EvidenceFiles, IndexItem)> {
         let files = EvidenceFiles::fetch(client, &id).await?;
         check_extract(&files.extract, manifest).with_context(|| {
             format!(
@@ -145,13 +151,13 @@ impl PublishArguments {
             )
         })?;
         let summary = files.check_evidence()?;
-        files.write_to(&self.output_directory.join(id.to_string()))?;
-        Ok(IndexItem {
+        let item = IndexItem {
             evidence_id: id,
             summary,
             bundle: format!("{id}/{BUNDLE_FILE_NAME}"),
             manifest_extract: format!("{id}/{EXTRACT_FILE_NAME}"),
-        })
+        };
+        Ok((files, item))
     }
 }
 

@@ -138,7 +138,7 @@ fn check_publication(harness: &Harness) {
             &output.stderr,
             &format!("the {subject} is missing or differs"),
         );
-        assert!(!site.join("index.json").exists());
+        assert!(!site.exists());
     }
 
     fs::write(harness.get_path("public.json"), &manifest_text).unwrap();
