@@ -6,7 +6,8 @@
 
 **Cause.** `ssl verify required` checks only the chain. The file also had no `user`.
 
-**Fix.** The options include `verifyhost`, and HAProxy changes to the user and group `haproxy`. The second tier keeps its socket of mode 600, now owned by that user. An abstract socket would need no directory, but any local user could connect to it, or bind it during a reload. The other files of `deploy/` were read and left: each unit has its own user and no capability, and the udev rule exposes no secret.
+**Fix.** The options include `verifyhost`. They go only into the gateways' backends: the comment said "each default-server line", and in `defaults` they break the link between the tiers.
+HAProxy also changes to the user and group `haproxy`. The second tier keeps its socket of mode 600, now owned by that user. An abstract socket would need no directory, but any local user could connect to it, or bind it during a reload. The other files of `deploy/` were read and left: each unit has its own user and no capability, and the udev rule exposes no secret.
 
 **Cost.** That user must be able to enter the directory of `FROSTPROOF_SOCKET`.
 

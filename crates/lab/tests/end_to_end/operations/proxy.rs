@@ -205,31 +205,33 @@ async fn stock_tool_haproxy_drops_root_and_verifies_the_gateways_name() -> Resul
         .kill_on_drop(true)
         .spawn()?;
     let config = fs::read_to_string(get_repository_path(CONFIG_PATH))?;
-    let (_, comment) = config
-        .split_once("add to each default-server line: ")
+    let (head, tail) = config
+        .split_once("add to each default-server line below: ")
         .unwrap();
-    let options = (comment.lines().next().unwrap()).replace("FILE", "$CA");
+    let (options, tail) = tail.split_once('\n').unwrap();
     let http = create_client_builder()
         .tls_danger_accept_invalid_certs(true)
         .build()?;
     for (name, is_accepted) in [("gateway.example", true), ("other.example", false)] {
-        let options =
-            (options.replace("NAME", name)).replace("$CA", certificate_file.to_str().unwrap());
+        let options = options
+            .replace("NAME", name)
+            .replace("FILE", certificate_file.to_str().unwrap());
+        let tail = tail.replace(
+            "    default-server ",
+            &format!("    default-server {options} "),
+        );
         let config_file = directory.join("haproxy.cfg");
-        fs::write(
-            &config_file,
-            config.replace(
-                "    default-server ",
-                &format!("    default-server {options} "),
-            ),
-        )?;
+        fs::write(&config_file, format!("{head}\n{tail}"))?;
         let proxy = Proxy::start_with_config(&directory, &vec![address.clone(); 3], &config_file);
         let has_expected_result = async || {
             let response = http.get(format!("{}/v1/tokens", proxy.url)).send().await?;
             let log = fs::read_to_string(directory.join("proxy.log"))?;
             let is_success = response.status().is_success();
             assert!(is_accepted || !is_success, "the proxy accepted {name}");
-            Ok((is_success || !is_accepted && log.contains("SSL handshake failure")).then_some(()))
+            Ok(
+                (is_success || !is_accepted && log.contains("'all_gateways' has no server"))
+                    .then_some(()),
+            )
         };
         wait_until("the proxy has checked the certificate", has_expected_result).await?;
         let status = fs::read_to_string(format!("/proc/{}/status", proxy.process.id()))?;
