@@ -8,4 +8,4 @@
 
 **Cost.** The move takes longer by the time in which the state is copied. The notice is a new message, which a leader of 0.4.0 does not get. A follower that is cut off from the leader during a snapshot, and returns before its end, applies the moves of that time with both copies on its disk.
 
-**Tests.** `leader_knows_for_how_long_a_follower_streams_a_snapshot` and `store_that_applies_nothing_frees_sparse_segments_and_those_of_an_ended_view`.
+**Tests.** `move_into_segments_waits_for_the_end_of_a_snapshot`, `leader_knows_for_how_long_a_follower_streams_a_snapshot` and `store_that_applies_nothing_frees_sparse_segments_and_those_of_an_ended_view`.

@@ -1,5 +1,6 @@
 //! The files that each release wrote, in `testdata/releases/VERSION`, which every later one must open.
 
+mod segment_move;
 mod writer;
 
 use std::{
