@@ -2,7 +2,11 @@
 //!
 //! A bundle is judged as the offline checker judges it, so a later ban does not void it (B5).
 
-use std::{collections::HashSet, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use frostproof_evidence::verify_exclusion;
 use frostproof_flow::{Cost, FairQueue, compute_cost};
@@ -14,12 +18,17 @@ use crate::context::Context;
 
 /// A bundle that does not fit is dropped, and its sender repeats it.
 const MAX_QUEUED_COST: Cost = 64 << 20;
+/// How long a bundle waits for its accusers' enrollments, or for a copy whose accusers have them. A
+/// member takes up to 17 s to reconnect.
+const ENROLLMENT_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct ReturnedExclusions {
     /// Holds at most one bundle of each signer.
     queue: FairQueue<PublicKey, Box<ExclusionBundle>>,
     proposed_keys: HashSet<MemberKey>,
+    /// When this leader first verified a bundle for the member.
+    first_verified_at: HashMap<MemberKey, Duration>,
     unpolled_check: Option<ExclusionCheck>,
     /// One check runs at a time, so the copies of a valid bundle need none.
     is_checking: bool,
@@ -56,7 +65,8 @@ impl ExclusionCheck {
         }
     }
 
-    /// Returns whether the registry can show the enrollments of the accused and the accusers (P3).
+    /// Returns whether the registry can show the enrollments of the accusers (P3). The accused's is not
+    /// awaited: only the accused returns it, and could thus keep its exclusion out of the registry.
     fn has_enrollments(&self) -> bool {
         let ExclusionBundle { proof, accusations } = &*self.bundle;
         let descriptor_hash = &proof.package.descriptor_hash;
@@ -66,11 +76,7 @@ impl ExclusionCheck {
             let signer = self.manifest.get_signer(&member.operator_key)?;
             self.reader.is_enrolled(signer, descriptor_hash).ok()
         };
-        (accusations
-            .iter()
-            .map(|accusation| &accusation.body.accuser))
-        .chain([&proof.envelope.body.identifier])
-        .all(|identifier| is_enrolled(identifier) == Some(true))
+        (accusations.iter()).all(|accusation| is_enrolled(&accusation.body.accuser) == Some(true))
     }
 }
 
@@ -166,12 +172,18 @@ impl Blame {
         let Some((group, member)) = verdict.names else {
             return self.budgets.charge(context, check.sender);
         };
-        if !verdict.has_enrollments {
+        let now = context.now.monotonic;
+        let first_verified_at = *returned
+            .first_verified_at
+            .entry(check.accused)
+            .or_insert(now);
+        if !verdict.has_enrollments && now < first_verified_at + ENROLLMENT_TIMEOUT {
             // The signer repeats the bundle.
             context.omissions.add_unrecorded_exclusion(check.accused);
-            return tracing::debug!(%group, %member, "a returned exclusion waits for enrollments");
+            return tracing::info!(%group, %member, "a returned exclusion waits for its accusers' enrollments");
         }
         tracing::warn!(%group, %member, "a signer returned an exclusion that the store lacks");
+        returned.first_verified_at.remove(&check.accused);
         returned.proposed_keys.insert(check.accused);
         context.propose(Command::ImportExclusion {
             accused: check.accused,

@@ -177,21 +177,37 @@ fn inherited_case_waits_for_the_enrollments_that_the_checker_needs() {
 }
 
 /// Member 0 is the accused, and member 1 an accuser.
+fn return_bundle(harness: &mut Harness) {
+    let round = create_round(harness, 1);
+    let bundle = Box::new(round.create_bundle(round.create_invalid_proof(0)));
+    harness.send_as_signer(get_node_key("signer-2"), SignerToGateway::Exclusion(bundle));
+}
+
 #[test]
-fn returned_bundle_waits_for_the_enrollments_that_the_checker_needs_and_its_accused_is_omitted() {
-    for member in [0, 1] {
-        let mut harness = create_harness_with_one_coordinator();
-        let round = create_round(&harness, 1);
-        let bundle = Box::new(round.create_bundle(round.create_invalid_proof(0)));
-        let message = SignerToGateway::Exclusion(bundle);
-        let uploads = remove_enrollments(&mut harness, member..member + 1);
-        harness.send_as_signer(get_node_key("signer-2"), message.clone());
-        assert_eq!(get_exclusion_count(&harness), 0);
-        assert_eq!(list_omitted_masks(&mut harness, "a"), [1 | 1 << member]);
-        upload_enrollments(&mut harness, uploads);
-        harness.send_as_signer(get_node_key("signer-2"), message);
+fn returned_bundle_waits_for_the_enrollments_of_its_accusers_and_its_accused_is_omitted() {
+    let mut harness = create_harness_with_one_coordinator();
+    let uploads = remove_enrollments(&mut harness, 1..2);
+    return_bundle(&mut harness);
+    assert_eq!(get_exclusion_count(&harness), 0);
+    assert_eq!(list_omitted_masks(&mut harness, "a"), [0b11]);
+    upload_enrollments(&mut harness, uploads);
+    return_bundle(&mut harness);
+    assert_eq!(get_exclusion_count(&harness), 1);
+    assert_eq!(harness.metrics.rejected_submissions.get(), 0);
+}
+
+#[test]
+fn absent_member_keeps_no_returned_bundle_out_of_the_store() {
+    for (member, expected_wait_ms) in [(0, 0), (1, 20_000)] {
+        let mut harness = Harness::new();
+        remove_enrollments(&mut harness, member..member + 1);
+        for _ in 0..expected_wait_ms / 1000 {
+            return_bundle(&mut harness);
+            assert_eq!(get_exclusion_count(&harness), 0);
+            harness.advance_clock(1000);
+        }
+        return_bundle(&mut harness);
         assert_eq!(get_exclusion_count(&harness), 1);
-        assert_eq!(harness.metrics.rejected_submissions.get(), 0);
     }
 }
 

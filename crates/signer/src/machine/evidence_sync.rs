@@ -20,6 +20,7 @@ const RETRY_DELAYS: [Duration; 4] = [
 pub(super) struct EvidenceSync {
     applied: BTreeSet<Hash>,
     /// Did not verify, possibly because the manifest is stale. Fetched again after a reload.
+    /// Holds only bundles that the present leader has.
     rejected: BTreeSet<Hash>,
     missing: BTreeSet<Hash>,
     requested: BTreeSet<Hash>,
@@ -59,9 +60,10 @@ impl EvidenceSync {
         self.forget_requests();
         self.retry_index = 0;
         self.has_listing = true;
-        self.missing = (evidence_ids.into_iter())
-            .filter(|id| !self.applied.contains(id) && !self.rejected.contains(id))
-            .collect();
+        // After a restore, the leader may lack a rejected bundle, and then answers no fetch of it.
+        (self.rejected, self.missing) = (evidence_ids.into_iter())
+            .filter(|id| !self.applied.contains(id))
+            .partition(|id| self.rejected.contains(id));
         self.update_progress();
     }
 

@@ -103,7 +103,8 @@ impl Signer {
         self.fetch_evidence();
     }
 
-    /// Returns `None` until a conflicting header has been read. The leader resends the case.
+    /// Returns `None` until a conflicting header has been read, and while the leader lacks an earlier
+    /// exclusion of the accused. The leader resends the case.
     fn answer_case(&mut self, case: &Case, check: CaseCheck) -> Option<CaseAnswer> {
         if !check.is_header_valid {
             return Some(CaseAnswer::Abstain);
@@ -115,6 +116,9 @@ impl Signer {
             Some(Conflict::Proven(proof)) => return Some(CaseAnswer::Equivocation(proof)),
             Some(Conflict::AwaitingRead) => return None,
             None => {}
+        }
+        if self.may_hold_unlisted_exclusion(&case.proof) {
+            return None;
         }
         if self.case_verdicts.get(&case_id).is_none()
             && let Some(conviction) = check.conviction
@@ -186,11 +190,14 @@ impl Signer {
                 .is_some_and(|result| self.apply_exclusion(evidence_id, evidence, bundle, result)),
             Evidence::Equivocation(proof) => self.apply_ban(proof, true),
         };
+        // The leader answers no fetch of a rejected bundle that it lacks. Another bundle for the same
+        // subject is the leader's, or is being returned.
+        if !is_listed
+            && (!is_applied || self.stored_bundles.has_other_bundle(&evidence_id, evidence))
+        {
+            return;
+        }
         if is_applied {
-            // The other bundle is the leader's, or is being returned.
-            if !is_listed && self.stored_bundles.has_other_bundle(&evidence_id, evidence) {
-                return;
-            }
             self.store_bundle(evidence_id, evidence, is_listed);
         }
         self.evidence_sync.mark_received(evidence_id, is_applied);

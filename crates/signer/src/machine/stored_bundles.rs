@@ -10,7 +10,7 @@ use std::{
 
 use frostproof_flow::SizeClass;
 use frostproof_protocol::{
-    Canonical, Evidence, Hash, Identifier, PublicKey, wire::SignerToGateway,
+    Canonical, Evidence, Hash, Identifier, InvalidShareProof, PublicKey, wire::SignerToGateway,
 };
 
 use super::{Output, Signer, Time};
@@ -22,6 +22,9 @@ const MAX_RETURN_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_RETURN_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps large bundles that the leader does not commit from filling the link.
 const RETURN_BYTES_PER_SECOND: u32 = 256 << 10;
+
+/// The driver reports no unreadable bundle, so a case waits this long for the next load to finish.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A request to the driver, by evidence id. Operations run in order, and nothing waits for them.
 #[derive(Debug)]
@@ -39,13 +42,19 @@ enum Subject {
     Coordinator(PublicKey),
 }
 
+impl From<&InvalidShareProof> for Subject {
+    fn from(proof: &InvalidShareProof) -> Self {
+        Self::Member(
+            proof.package.descriptor_hash,
+            proof.envelope.body.identifier,
+        )
+    }
+}
+
 impl From<&Evidence> for Subject {
     fn from(evidence: &Evidence) -> Self {
         match evidence {
-            Evidence::Exclusion(bundle) => Self::Member(
-                bundle.proof.package.descriptor_hash,
-                bundle.proof.envelope.body.identifier,
-            ),
+            Evidence::Exclusion(bundle) => Self::from(&bundle.proof),
             Evidence::Equivocation(proof) => {
                 Self::Coordinator(proof.first.body.round_id.coordinator_key)
             }
@@ -63,6 +72,11 @@ pub(super) struct StoredBundles {
     /// By size class, so that bans and small bundles never wait for the byte rate of large ones.
     /// A bundle counts as small until it is first loaded.
     queues: [ReturnQueue; 2],
+    /// The bundles of an earlier process whose subject is unknown, and that no case has asked for.
+    unloaded_ids: BTreeSet<Hash>,
+    /// Those that a case has asked for, and the time of the last request or load of one.
+    loading_ids: BTreeSet<Hash>,
+    last_load_at: Duration,
     /// The present leader's listing.
     listed_ids: BTreeSet<Hash>,
     listing_number: ListingNumber,
@@ -91,6 +105,7 @@ fn get_size_bytes(evidence: &Evidence) -> usize {
 impl StoredBundles {
     pub fn new(evidence_ids: BTreeSet<Hash>) -> Self {
         Self {
+            unloaded_ids: evidence_ids.clone(),
             evidence_ids,
             ..Self::default()
         }
@@ -139,6 +154,11 @@ impl StoredBundles {
         }
     }
 
+    fn iter_unlisted_ids(&self) -> impl Iterator<Item = &Hash> {
+        (self.queues.iter())
+            .flat_map(|queue| queue.unreturned_ids.iter().chain(&queue.returned_ids))
+    }
+
     /// Returns whether the bundle is large and was not known to be.
     fn record_size(&mut self, evidence_id: Hash, evidence: &Evidence) -> bool {
         SizeClass::from_size_bytes(get_size_bytes(evidence)) == SizeClass::Large
@@ -155,6 +175,17 @@ impl ReturnQueue {
     fn push_id(&mut self, evidence_id: Hash) {
         self.unreturned_ids.push_back(evidence_id);
         self.return_timeout = MIN_RETURN_TIMEOUT;
+    }
+
+    /// Returns false if the queue lacks the id.
+    fn prioritize_id(&mut self, evidence_id: Hash) -> bool {
+        match self.unreturned_ids.iter().position(|id| *id == evidence_id) {
+            Some(index) => {
+                self.unreturned_ids.rotate_left(index);
+                true
+            }
+            None => self.returned_ids.contains(&evidence_id),
+        }
     }
 
     fn remove_id(&mut self, evidence_id: &Hash) {
@@ -200,15 +231,21 @@ impl Signer {
     pub fn handle_loaded_bundle(&mut self, now: Time, evidence: Evidence) {
         self.advance_time(now);
         let (bundles, evidence_id) = (&mut self.stored_bundles, evidence.compute_hash());
-        let Some(queue_index) =
-            (bundles.queues.iter()).position(|queue| queue.returned_ids.contains(&evidence_id))
-        else {
+        let queue_index =
+            (bundles.queues.iter()).position(|queue| queue.returned_ids.contains(&evidence_id));
+        if bundles.loading_ids.remove(&evidence_id) {
+            bundles.last_load_at = now.monotonic;
+        } else if queue_index.is_none() {
             return;
-        };
+        }
+        bundles.unloaded_ids.remove(&evidence_id);
         let entry = bundles.ids_by_subject.entry(Subject::from(&evidence));
         if *entry.or_insert(evidence_id) != evidence_id {
             return self.delete_bundle(evidence_id);
         }
+        let Some(queue_index) = queue_index else {
+            return;
+        };
         if bundles.record_size(evidence_id, &evidence) {
             let [small_queue, large_queue] = &mut bundles.queues;
             small_queue.returned_ids.retain(|id| *id != evidence_id);
@@ -222,12 +259,34 @@ impl Signer {
         });
     }
 
+    /// Returns whether a case must stay unanswered, since its accused may have a bundle that the leader
+    /// lacks. Accusations would form a second bundle, and the first that the leader commits is final.
+    pub(super) fn may_hold_unlisted_exclusion(&mut self, proof: &InvalidShareProof) -> bool {
+        let (bundles, now) = (&mut self.stored_bundles, self.now.monotonic);
+        if let Some(&evidence_id) = bundles.ids_by_subject.get(&proof.into()) {
+            return (bundles.queues.iter_mut()).any(|queue| queue.prioritize_id(evidence_id));
+        }
+        let unloaded_ids = Vec::from_iter(
+            (bundles.iter_unlisted_ids().copied()).filter(|id| bundles.unloaded_ids.contains(id)),
+        );
+        for evidence_id in unloaded_ids {
+            let bundles = &mut self.stored_bundles;
+            bundles.unloaded_ids.remove(&evidence_id);
+            bundles.loading_ids.insert(evidence_id);
+            bundles.last_load_at = now;
+            self.push_bundle_operation(BundleOperation::Load(evidence_id));
+        }
+        let bundles = &self.stored_bundles;
+        !bundles.loading_ids.is_empty() && now < bundles.last_load_at + LOAD_TIMEOUT
+    }
+
     /// Keeps a verified bundle from a gateway, in place of any other for its subject. Returns it
     /// to the leader unless `is_listed`.
     pub(super) fn store_bundle(&mut self, evidence_id: Hash, evidence: &Evidence, is_listed: bool) {
         let bundles = &mut self.stored_bundles;
         let previous_id = bundles.ids_by_subject.insert(evidence.into(), evidence_id);
         bundles.record_size(evidence_id, evidence);
+        bundles.unloaded_ids.remove(&evidence_id);
         if bundles.evidence_ids.insert(evidence_id) {
             if !is_listed {
                 bundles.queue_return(evidence_id);
@@ -251,6 +310,7 @@ impl Signer {
         self.stored_bundles.mark_listed(&evidence_id);
         self.stored_bundles.evidence_ids.remove(&evidence_id);
         self.stored_bundles.large_ids.remove(&evidence_id);
+        self.stored_bundles.loading_ids.remove(&evidence_id);
         self.evidence_sync.forget_applied(&evidence_id);
         self.push_bundle_operation(BundleOperation::Delete(evidence_id));
     }

@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use frostproof_protocol::{
-    Canonical, Evidence, ExclusionBundle, Statement,
+    Canonical, Case, Evidence, ExclusionBundle, Statement,
     wire::{GatewayToSigner, SignerToGateway},
 };
-use frostproof_signer::{Incoming, NoHooks, SignerOptions, fixture::Harness};
+use frostproof_signer::{
+    Incoming, NoHooks, Policy, SignerOptions,
+    fixture::{Harness, create_statement},
+};
 
-use crate::start_signer;
+use crate::{create_peers, expect_share, start_signer};
 
 fn announce_exclusion(harness: &mut Harness, accused: usize) -> Evidence {
     let request = harness.create_request(0, "a");
@@ -16,6 +19,18 @@ fn announce_exclusion(harness: &mut Harness, accused: usize) -> Evidence {
     let evidence = harness.peers.create_exclusion(case.proof);
     harness.send_from_gateway(0, GatewayToSigner::Evidence(evidence.clone()));
     evidence
+}
+
+fn restart_signer(harness: Harness) -> Harness {
+    let options = SignerOptions {
+        stored_evidence_ids: harness.bundles.keys().copied().collect(),
+        ..SignerOptions::default()
+    };
+    let restarted = Harness::connect(harness.peers.clone(), 0, options, NoHooks);
+    Harness {
+        bundles: harness.bundles,
+        ..restarted
+    }
 }
 
 fn take_returned_bundles(harness: &mut Harness) -> Vec<Evidence> {
@@ -110,15 +125,7 @@ fn check_return_of_large_bundles(is_restarted: bool) {
     }
     assert_eq!(harness.bundles.len(), 3);
     if is_restarted {
-        let options = SignerOptions {
-            stored_evidence_ids: harness.bundles.keys().copied().collect(),
-            ..SignerOptions::default()
-        };
-        let restarted = Harness::connect(harness.peers.clone(), 0, options, NoHooks);
-        harness = Harness {
-            bundles: harness.bundles,
-            ..restarted
-        };
+        harness = restart_signer(harness);
     }
 
     harness.announce_leader(0, 2);
@@ -229,4 +236,70 @@ fn returns_a_bundle_to_a_restored_leader_once_the_link_of_a_higher_term_ends() {
     (harness.signer).handle_disconnect(harness.now, harness.peers.get_gateway(0));
     harness.run_until_idle();
     assert_eq!(take_returned_bundles(&mut harness), [evidence]);
+}
+
+#[test]
+fn rejected_bundle_that_a_restored_leader_lacks_blocks_no_new_group() {
+    for is_received_late in [false, true] {
+        let peers = create_peers(2);
+        let commitment = peers.member_commitments[14];
+        let request = peers.create_request(0, 1, commitment, create_statement("case"));
+        let evidence = peers.create_exclusion(peers.create_case(&request, 3).unwrap().proof);
+        let mut harness = Harness::start(create_peers(1), SignerOptions::default());
+        let bundle = GatewayToSigner::Evidence(evidence);
+        if is_received_late {
+            harness.announce_leader(1, 2);
+            harness.send_from_gateway(0, bundle);
+        } else {
+            harness.send_from_gateway(0, bundle);
+            harness.announce_leader(0, 2);
+        }
+        (harness.signer).handle_reload(harness.now, peers.create_keyring(0), Policy::default());
+        let commitment = harness.get_pool(1).pop_front().unwrap();
+        let request = peers.create_request(1, 1, commitment, create_statement("a"));
+        expect_share(&harness.submit_request(1, &request));
+    }
+}
+
+/// Sends a case twice, as the leader does, and returns whether the signer has answered.
+fn is_case_answered(harness: &mut Harness, case: &Case) -> bool {
+    for _ in 0..2 {
+        harness.send_from_gateway(0, GatewayToSigner::Case(Box::new(case.clone())));
+    }
+    (harness.gateway_messages.drain(..))
+        .any(|(_, message)| matches!(message, SignerToGateway::CaseAnswer { .. }))
+}
+
+#[test]
+fn answers_no_case_about_a_member_whose_bundle_the_leader_lacks() {
+    for is_restarted in [false, true] {
+        let mut harness = start_signer();
+        let bundles = [1, 2, 3].map(|accused| announce_exclusion(&mut harness, accused));
+        let request = harness.create_request(0, "b");
+        let cases = [1, 2, 3, 4].map(|index| harness.peers.create_case(&request, index).unwrap());
+        if is_restarted {
+            harness = restart_signer(harness);
+        }
+        harness.announce_leader(0, 2);
+        let is_answered = cases
+            .each_ref()
+            .map(|case| is_case_answered(&mut harness, case));
+        assert_eq!(is_answered, [false, false, false, true]);
+        harness.send_from_gateway(0, GatewayToSigner::Evidence(bundles[0].clone()));
+        assert!(is_case_answered(&mut harness, &cases[0]));
+    }
+}
+
+#[test]
+fn unreadable_bundle_delays_a_case_only_briefly() {
+    let mut harness = start_signer();
+    announce_exclusion(&mut harness, 1);
+    let request = harness.create_request(0, "b");
+    let case = harness.peers.create_case(&request, 2).unwrap();
+    let mut harness = restart_signer(harness);
+    harness.bundles.clear();
+    harness.announce_leader(0, 2);
+    assert!(!is_case_answered(&mut harness, &case));
+    harness.advance_time(Duration::from_secs(2));
+    assert!(is_case_answered(&mut harness, &case));
 }

@@ -1,0 +1,20 @@
+# A restore gave an exclusion another bundle
+
+**Problem.** In [an independent check](../decisions/power-loss-check.md#the-changed-bundle-id), 5 of 60 exclusions had another evidence id after a restore, so published links to them got 404.
+
+**Cause.** The restored leader decided a case that was open in the backup, or a new one about the same member, while the signers were still returning their bundles. The first to commit is final.
+
+| option | verdict |
+| --- | --- |
+| The returned bundle replaces the new one | The new id has been served by then. |
+| The leader decides no case for some time after a restore | No time suffices for any number of bundles, and it delays new cheaters' exclusions. |
+| A member answers no case about a member whose bundle it holds and the leader does not list | Chosen. It needs no new message. |
+
+**Fix.** Such a member stays silent, and returns that bundle next. It still reports an equivocation. A restarted signer knows only the ids of its bundles, so a case makes it load the unlisted ones, and it answers the case's repetition.
+If the honest members hold the bundle, the others are too few for a second one.
+
+**What no fix covers.** f + 1 members may lack the bundle, as after losing their disks, while no holder gets through within the objection timeout. The leader cannot tell that from a first offence beside offline members, in which P4 requires the exclusion.
+
+**Cost.** After a restore, a restarted signer answers its first cases about 1 s later, or 3 s if a bundle is unreadable.
+
+**Tests.** `answers_no_case_about_a_member_whose_bundle_the_leader_lacks`, `unreadable_bundle_delays_a_case_only_briefly`.
