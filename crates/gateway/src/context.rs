@@ -56,6 +56,8 @@ pub(crate) struct Context {
     pub(crate) excluded_masks: HashMap<Hash, MemberMask>,
     /// Includes bans that are proven but not committed yet.
     pub(crate) banned_coordinators: HashSet<PublicKey>,
+    /// The gateway keys that the replica refuses, whether or not `manifest` lists them as stolen.
+    pub(crate) stolen_keys: BTreeSet<PublicKey>,
 }
 
 /// Whether a later edition can undo the cause of `result`.

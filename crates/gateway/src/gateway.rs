@@ -87,6 +87,7 @@ impl Gateway {
             job_tokens: Default::default(),
             excluded_masks: HashMap::new(),
             banned_coordinators: HashSet::new(),
+            stolen_keys: BTreeSet::new(),
         };
         let mut gateway = Self {
             term: None,
@@ -135,6 +136,19 @@ impl Gateway {
         self.context.manifest = manifest;
         self.announcements.rebuild_index(&self.context);
         self.dispatcher.handle_manifest(&mut self.context);
+    }
+
+    /// `keys` are those that the replica knows as stolen, also from an edition that is not committed.
+    pub fn set_stolen_keys(&mut self, keys: BTreeSet<PublicKey>) {
+        if self.context.stolen_keys != keys {
+            self.context.stolen_keys = keys;
+            self.dispatcher.handle_stolen_keys(&mut self.context);
+        }
+    }
+
+    /// Call it after `new`, with the state machine that this one replaces.
+    pub fn inherit_transfer_counts(&mut self, previous: &Self) {
+        (self.dispatcher).inherit_transfer_counts(&previous.dispatcher);
     }
 
     pub fn handle_store_event(&mut self, now: Time, event: StoreEvent) {
@@ -345,8 +359,7 @@ impl Gateway {
                     .iter()
                     .any(|entry| entry.1 == DeclineReason::Unauthorized)
                 {
-                    self.dispatcher
-                        .record_declined_requester(context, request_id);
+                    (self.dispatcher).record_unauthorized_decline(request_id);
                 }
                 self.dispatcher.handle_blocked(
                     context,

@@ -329,6 +329,11 @@ impl Replica {
         self.revoked_keys.borrow().is_known_stolen(key)
     }
 
+    /// Returns the keys for which [`Self::is_key_stolen`] is true.
+    pub fn list_stolen_keys(&self) -> Vec<[u8; 32]> {
+        Vec::from_iter(self.revoked_keys.borrow().list_known_stolen())
+    }
+
     /// Call it before the commit of a list. Succeeds once each added replica has caught up as a learner,
     /// each new address has answered, and a majority of `peers` is up.
     ///

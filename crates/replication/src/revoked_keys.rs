@@ -48,16 +48,15 @@ impl RevokedKeys {
         is_new
     }
 
+    /// Ignores the reports.
+    pub fn list_known_stolen(&self) -> BTreeSet<PublicKey> {
+        BTreeSet::from_iter(self.configured.iter().chain(&self.proven).copied())
+    }
+
     pub fn build_report(&self, configured_serial: u64) -> RevocationReport {
-        let keys: BTreeSet<_> = self
-            .configured
-            .iter()
-            .chain(&self.proven)
-            .copied()
-            .collect();
         RevocationReport {
             serial: configured_serial.max(self.proven_serial),
-            keys: keys.into_iter().collect(),
+            keys: self.list_known_stolen().into_iter().collect(),
         }
     }
 }

@@ -1,61 +1,30 @@
-//! Pending requests that a retired key authorized, which signers no longer honour.
+//! Pending requests that a retired or stolen key authorized.
 //!
 //! A new authorization is not stored, since each leader makes its own.
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use frostproof_protocol::{
-    Authorization, FormerGateway, Group, Name, RequestId, RequesterSignature, get_public_key,
-};
+use frostproof_protocol::{Authorization, FormerGateway, RequestId, RequesterSignature};
 use frostproof_store::{RefusalCode, Request, RequestResult};
 
-use super::{Dispatcher, FULL_TIMEOUT};
+use super::Dispatcher;
 use crate::context::Context;
 
-/// Returns the names of the group's requesters that are other gateways.
-fn iter_other_gateways<'a>(
-    context: &'a Context,
-    group: &'a Group,
-) -> impl Iterator<Item = &'a Name> {
-    let own_key = get_public_key(&context.node_key);
-    (context.manifest.get_document().gateways.iter())
-        .filter(move |entry| entry.key != own_key && group.requester_keys.contains(&entry.key))
-        .map(|entry| &entry.name)
-}
-
 impl Dispatcher {
-    /// Members have declined the request's requester. Returns true if that key is only this
-    /// gateway's substitute, and another gateway may have one that they allow.
-    pub(crate) fn record_declined_requester(&mut self, context: &Context, id: RequestId) -> bool {
-        let has_alternative = (self
-            .requests
-            .get(&id)
-            .filter(|pending| pending.is_reauthorized))
-        .and_then(|pending| self.groups[pending.group_index].entry.as_ref())
-        .is_some_and(|group| iter_other_gateways(context, group).next().is_some());
-        self.unauthorized_ids.extend(has_alternative.then_some(id));
-        has_alternative
+    pub(crate) fn handle_stolen_keys(&mut self, context: &mut Context) {
+        self.may_have_unlisted_requests |=
+            (self.requests.values()).any(|pending| pending.has_stolen_key(context));
+        self.check_authorizations(context);
     }
 
-    /// Returns nothing at the start of a term, so that each leader has time to refuse expired requests.
-    pub(crate) fn list_needed_requesters(&self, context: &Context) -> BTreeSet<Name> {
-        if context.now.monotonic < self.coordinators.term_started_at + 2 * FULL_TIMEOUT {
-            return BTreeSet::new();
-        }
-        let indexes = (self.unauthorized_ids.iter()).map(|id| self.requests[id].group_index);
-        (BTreeSet::from_iter(indexes).into_iter())
-            .filter_map(|index| self.groups[index].entry.as_ref())
-            .flat_map(|group| iter_other_gateways(context, group).cloned())
-            .collect()
-    }
-
-    /// Called after a change of the manifest.
+    /// Called after a change of the manifest, or of the stolen keys.
     pub(super) fn check_authorizations(&mut self, context: &mut Context) {
         let requesters = context.manifest.get_document().requesters.iter();
         let retired_keys = BTreeSet::from_iter(
             requesters
                 .filter(|entry| entry.retired || entry.former_gateway.is_some())
-                .map(|entry| entry.key),
+                .map(|entry| entry.key)
+                .chain(context.stolen_keys.iter().copied()),
         );
         if !self.is_leading || retired_keys.is_empty() {
             return;
@@ -75,12 +44,22 @@ impl Dispatcher {
         };
         let header = &pending.request.header;
         // A key may be declared stolen after this leader has replaced its authorizations.
-        let is_stolen =
-            |key: &_| context.manifest.find_former_gateway(key) == Some(FormerGateway::Stolen);
-        let key = (context.reader.get_pending_request(&id))
-            .map(|stored| stored.header.authorization.requester_key)
-            .filter(is_stolen)
-            .unwrap_or(header.authorization.requester_key);
+        let stored_key = (context.reader.get_pending_request(&id))
+            .map(|stored| stored.header.authorization.requester_key);
+        let key = header.authorization.requester_key;
+        let is_stolen = |key: &_| {
+            context.stolen_keys.contains(key)
+                || context.manifest.find_former_gateway(key) == Some(FormerGateway::Stolen)
+        };
+        if let Some(key) = stored_key.into_iter().chain([key]).find(is_stolen) {
+            let result = RequestResult::Refused {
+                code: RefusalCode::AuthorizationRevoked,
+                detail: format!(
+                    "the gateway key {key}, which authorized it, was stolen; submit it again with a new idempotency key"
+                ),
+            };
+            return self.refuse_or_withhold_request(context, id, result);
+        }
         let Some(group) = (context.manifest.get_group(&header.group))
             .filter(|group| !group.requester_keys.contains(&key))
         else {
@@ -92,15 +71,6 @@ impl Dispatcher {
             return;
         }
         match context.manifest.find_former_gateway(&key) {
-            Some(FormerGateway::Stolen) => {
-                let result = RequestResult::Refused {
-                    code: RefusalCode::AuthorizationRevoked,
-                    detail: format!(
-                        "the gateway key {key}, which authorized it, was stolen; submit it again with a new idempotency key"
-                    ),
-                };
-                self.refuse_request(context, id, result);
-            }
             None if (context.manifest.get_document().requesters.iter())
                 .any(|entry| entry.retired && entry.key == key) =>
             {
@@ -128,10 +98,10 @@ impl Dispatcher {
                         .entry(id)
                         .and_modify(|pending| pending.is_reauthorized = true);
                 } else {
-                    self.unauthorized_ids.insert(id);
+                    self.substitutes.require_other_key(id, BTreeSet::new());
                 }
             }
-            None => {}
+            Some(FormerGateway::Stolen) | None => {}
         }
     }
 }

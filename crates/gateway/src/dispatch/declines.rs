@@ -4,7 +4,10 @@
 //! The leader may reach no member, so the reporting coordinator relays a query whose answers are late.
 //! A slow hook's denial may outlast every dispatch, so its member can start a confirmation too.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use frostproof_protocol::{
     Group, Hash, MemberIndex, MemberMask, PolicyDecline, PolicyReason, PublicKey, RequestId,
@@ -17,7 +20,8 @@ use frostproof_protocol::{
 
 use super::{
     CoordinatorIndex, DispatchState, Dispatcher, FULL_TIMEOUT, Stage, Timer,
-    refusals::find_refusal, request::PendingRequest, terms::get_terms,
+    refusals::find_refusal, request::PendingRequest, substitutes::iter_other_gateways,
+    terms::get_terms,
 };
 use crate::{Output, context::Context};
 
@@ -37,6 +41,9 @@ pub(crate) struct DeclineAnswer {
 pub(super) struct Confirmation {
     confirmed_declines: BTreeMap<MemberIndex, PolicyReason>,
     awaited_mask: MemberMask,
+    /// If this gateway's key is only a substitute: each other gateway's key that the group lists, and the
+    /// members that do not allow it. Their memory of declines outlasts the leader that tried that key.
+    substitute_masks: BTreeMap<PublicKey, MemberMask>,
     /// The members whose denying hook may have started before `request_received_at`.
     early_denial_mask: MemberMask,
     /// A hook's verdict can change without its signer's knowledge, so an earlier one does not count.
@@ -65,6 +72,13 @@ pub(super) struct SlowDenials {
 fn find_member_index(group: &Group, key: &PublicKey) -> Option<MemberIndex> {
     (group.descriptor.iter_members())
         .find_map(|(index, member)| (member.operator_key == *key).then_some(index))
+}
+
+fn replace_requester(query: DeclineQuery, requester_key: PublicKey) -> DeclineQuery {
+    DeclineQuery {
+        requester_key,
+        ..query
+    }
 }
 
 impl Dispatcher {
@@ -128,7 +142,8 @@ impl Dispatcher {
         let (id, now) = (query.request_id, context.now.monotonic);
         if let Some(pending) = self.requests.get_mut(&id)
             && let Some(group) = &self.groups[pending.group_index].entry
-            && pending.create_decline_query(group) == *query
+            && let own_query = pending.create_decline_query(group)
+            && replace_requester(own_query, query.requester_key) == *query
             && let Some(member_index) = find_member_index(group, sender)
         {
             let indexes = (pending.dispatches.iter()).map(|record| Some(record.coordinator_index));
@@ -137,7 +152,15 @@ impl Dispatcher {
                 (pending
                     .find_confirmation_mut(*index)
                     .and_then(Option::as_mut))
-                .is_some_and(|confirmation| confirmation.try_add_answer(now, member_index, answer))
+                .is_some_and(|confirmation| match own_query == *query {
+                    true => confirmation.try_add_answer(now, member_index, answer),
+                    false => confirmation.try_add_substitute_answer(
+                        now,
+                        member_index,
+                        &query.requester_key,
+                        answer,
+                    ),
+                })
             });
             for index in indexes {
                 self.try_finish_confirmation(context, id, index);
@@ -241,8 +264,9 @@ impl Dispatcher {
         let confirmation = entry.as_ref()?;
         let declines = Vec::from_iter(confirmation.confirmed_declines.clone());
         let result = find_refusal(context, group, &declines);
+        let excluded_mask = context.get_excluded_mask(&group.descriptor_hash);
         let possible_mask = declines.iter().fold(
-            confirmation.awaited_mask | context.get_excluded_mask(&group.descriptor_hash),
+            confirmation.awaited_mask | excluded_mask,
             |mask, (member_index, _)| mask | MemberMask::from_member(*member_index),
         );
         let is_sufficient = |mask: MemberMask| mask.len() > group.descriptor.get_fault_tolerance();
@@ -251,6 +275,21 @@ impl Dispatcher {
         }
         let needs_new_hook_runs =
             result.is_none() && is_sufficient(possible_mask | confirmation.early_denial_mask);
+        let is_requester_declined =
+            (declines.iter()).any(|entry| entry.1 == PolicyReason::RequesterNotAllowed);
+        let declined_keys = BTreeSet::from_iter(
+            (confirmation.substitute_masks.iter())
+                .filter_map(|(key, mask)| is_sufficient(*mask | excluded_mask).then_some(*key)),
+        );
+        let has_substitute =
+            is_requester_declined && declined_keys.len() < confirmation.substitute_masks.len();
+        if result.is_some() && has_substitute {
+            self.substitutes.require_other_key(id, declined_keys);
+            // The remaining members may have declined the other keys.
+            if !confirmation.awaited_mask.is_empty() {
+                return None;
+            }
+        }
         *entry = None;
         // A hook that runs for longer fails the dispatch anyway. The limit also ends a series of replays.
         if needs_new_hook_runs
@@ -259,11 +298,7 @@ impl Dispatcher {
             self.repeat_dispatch(context, id, index?);
             return Some(());
         }
-        let is_requester_declined =
-            (declines.iter()).any(|entry| entry.1 == PolicyReason::RequesterNotAllowed);
-        let Some(result) = result
-            .filter(|_| !(is_requester_declined && self.record_declined_requester(context, id)))
-        else {
+        let Some(result) = result.filter(|_| !has_substitute) else {
             self.fail_dispatch(context, id, index?, DispatchState::Closed);
             return Some(());
         };
@@ -290,10 +325,22 @@ impl Confirmation {
         started_at: Duration,
         reported_declines: &[(MemberIndex, PolicyReason)],
     ) -> Box<Self> {
-        let query = GatewayToSigner::QueryDecline {
-            query: pending.create_decline_query(group),
-            sent_at_us: context.now.monotonic.as_micros() as u64,
+        let substitute_masks = match pending.is_reauthorized {
+            true => BTreeMap::from_iter(
+                iter_other_gateways(context, group).map(|entry| (entry.key, MemberMask::EMPTY)),
+            ),
+            false => BTreeMap::new(),
         };
+        let own_query = pending.create_decline_query(group);
+        let sent_at_us = context.now.monotonic.as_micros() as u64;
+        // The answer to `own_query` is last, since it ends the wait for its member.
+        let queries = Vec::from_iter(
+            (substitute_masks
+                .keys()
+                .map(|key| replace_requester(own_query, *key)))
+            .chain([own_query])
+            .map(|query| GatewayToSigner::QueryDecline { query, sent_at_us }),
+        );
         let excluded_mask = context.get_excluded_mask(&group.descriptor_hash);
         // The coordinator reaches these members, even if the leader has no link to them.
         let mut awaited_mask =
@@ -303,12 +350,17 @@ impl Confirmation {
             let key = member.operator_key;
             if !excluded_mask.contains(member_index) && context.connected_signers.contains(&key) {
                 awaited_mask.insert(member_index);
-                (context.outputs).push_back(Output::SendToSigner(key, query.clone()));
+                (context.outputs).extend(
+                    queries
+                        .iter()
+                        .map(|query| Output::SendToSigner(key, query.clone())),
+                );
             }
         }
         Box::new(Self {
             confirmed_declines: BTreeMap::new(),
             awaited_mask,
+            substitute_masks,
             early_denial_mask: MemberMask::EMPTY,
             min_verdict_time: started_at.saturating_sub(FULL_TIMEOUT),
             request_received_at: pending.received_at,
@@ -322,6 +374,23 @@ impl Confirmation {
         for key in context.list_connected_members(group, !self.awaited_mask) {
             context.ping_signer(key);
         }
+    }
+
+    /// Returns false unless the answer is awaited, and shows that the member does not allow `key`.
+    fn try_add_substitute_answer(
+        &mut self,
+        now: Duration,
+        member_index: MemberIndex,
+        key: &PublicKey,
+        answer: &DeclineAnswer,
+    ) -> bool {
+        let is_declined = self.awaited_mask.contains(member_index)
+            && now <= self.expires_at
+            // A hook's verdict may have changed since that key's term.
+            && (answer.decline).is_some_and(|decline| decline.reason != PolicyReason::DeniedByHook);
+        (self.substitute_masks.get_mut(key).filter(|_| is_declined))
+            .map(|mask| mask.insert(member_index))
+            .is_some()
     }
 
     /// Returns false if the answer is not awaited.

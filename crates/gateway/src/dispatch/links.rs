@@ -150,6 +150,7 @@ impl Dispatcher {
             && !state.request_ids.contains(&id)
             && self.requests.get(&id).is_some_and(|pending| {
                 !pending.is_reauthorized
+                    && !pending.has_stolen_key(context)
                     && self.groups[pending.group_index].entry.is_some()
                     && pending
                         .find_dispatch(index)

@@ -22,11 +22,12 @@ mod selection;
 mod shadow_requests;
 mod shared_timers;
 mod signature_checks;
+mod substitutes;
 mod tail_limit;
 mod terms;
 mod withdrawals;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use frostproof_flow::Timers;
@@ -49,6 +50,7 @@ use self::{
     results::CommittingSample,
     shared_timers::{SharedTimerIndex, SharedTimers},
     signature_checks::SignatureChecks,
+    substitutes::Substitutes,
     terms::get_terms,
 };
 pub(crate) use self::{
@@ -103,9 +105,8 @@ pub(crate) struct Dispatcher {
     shared_timers: SharedTimers,
     deadlines: Deadlines,
     refusals: Refusals,
-    /// Requests of a replaced key for which the group or its members do not accept this gateway's.
-    unauthorized_ids: BTreeSet<RequestId>,
-    /// False if every request's group lists its requester and format.
+    substitutes: Substitutes,
+    /// False if every request's group lists its requester and format, and no requester's key is stolen.
     may_have_unlisted_requests: bool,
     checks: SignatureChecks,
 }
@@ -144,7 +145,9 @@ impl Dispatcher {
         );
         self.set_stage(context, id, Stage::Queued { is_probe: false });
         self.probe_on_arrival(context, id);
-        let is_unlisted = self.groups[group_index].is_unlisted(&self.requests[&id]);
+        let pending = &self.requests[&id];
+        let is_unlisted =
+            self.groups[group_index].is_unlisted(pending) || pending.has_stolen_key(context);
         self.refuse_if_unsignable(context, id);
         if is_unlisted {
             self.may_have_unlisted_requests = true;
@@ -272,7 +275,7 @@ impl Dispatcher {
         let successor = group.tried_terms.remove_request(&pending);
         self.hedges.remove(pending.group_index, &request_id);
         pending.cancel_timer(&mut self.shared_timers, &mut self.timers);
-        self.unauthorized_ids.remove(&request_id);
+        self.substitutes.remove_request(&request_id);
         self.deadlines.remove_request(pending.key.sequence);
         while let Some(record) =
             (pending.dispatches.iter()).find(|record| record.get_state() != DispatchState::Closed)

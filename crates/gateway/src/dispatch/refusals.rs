@@ -17,7 +17,7 @@ pub(super) struct Refusals {
     queue: FairQueue<GroupIndex, RequestId>,
     /// Few, so that thousands of refusals do not delay the other groups' commits.
     proposed_ids: HashSet<RequestId>,
-    /// The sequence of each request whose refusal commits only under the loaded edition.
+    /// The sequence of each request whose refusal commits only under the loaded edition, or waits for one.
     conditional_sequences: BTreeMap<RequestId, u64>,
 }
 
@@ -54,7 +54,9 @@ impl Dispatcher {
             }
         }
         self.may_have_unlisted_requests = (self.requests.values()).any(|pending| {
-            pending.is_reauthorized || self.groups[pending.group_index].is_unlisted(pending)
+            pending.is_reauthorized
+                || pending.has_stolen_key(context)
+                || self.groups[pending.group_index].is_unlisted(pending)
         });
         self.apply_edition(context);
     }
@@ -102,6 +104,21 @@ impl Dispatcher {
             && let Some(result) = find_refusal(context, group, &[])
         {
             self.refuse_request(context, id, result);
+        }
+    }
+
+    /// Like `refuse_request`, but a refusal that must wait for the committed edition also stops the
+    /// request's dispatches. `handle_manifest` adds the request again.
+    pub(super) fn refuse_or_withhold_request(
+        &mut self,
+        context: &mut Context,
+        id: RequestId,
+        result: RequestResult,
+    ) {
+        self.refuse_request(context, id, result);
+        if let Some(pending) = self.requests.get(&id) {
+            (self.refusals.conditional_sequences).insert(id, pending.key.sequence);
+            self.remove_request(context, id, None);
         }
     }
 

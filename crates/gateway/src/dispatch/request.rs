@@ -18,6 +18,7 @@ use super::{
     queues::Lane,
     shared_timers::{SharedTimerIndex, SharedTimers},
 };
+use crate::context::Context;
 
 /// How long a lapsed dispatch may go on, and so the longest latency that a group can be found to have.
 const LAPSE_TIME: Duration = Duration::from_secs(60);
@@ -383,6 +384,10 @@ impl PendingRequest {
             Some(index) => &mut self.find_dispatch_mut(index)?.confirmation,
             None => &mut self.slow_denials.as_mut()?.confirmation,
         })
+    }
+
+    pub(super) fn has_stolen_key(&self, context: &Context) -> bool {
+        (context.stolen_keys).contains(&self.request.header.authorization.requester_key)
     }
 
     pub(super) fn create_decline_query(&self, group: &Group) -> DeclineQuery {

@@ -182,6 +182,9 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
                 () = std::future::ready(()), if has_work => {}
             }
             self.drain_store_events();
+            // Precedes the pass's verdicts and dispatches, so it needs no wake-up of its own.
+            let stolen_keys = self.inputs.replica.list_stolen_keys();
+            (self.gateway).set_stolen_keys(stolen_keys.into_iter().map(PublicKey).collect());
             let now = self.inputs.get_now();
             if self
                 .gateway
@@ -209,7 +212,9 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
 
     fn restart_standby(&mut self) {
         self.term = None;
-        (self.gateway, self.store_events) = self.inputs.create_standby(&self.links);
+        let (mut gateway, store_events) = self.inputs.create_standby(&self.links);
+        gateway.inherit_transfer_counts(&self.gateway);
+        (self.gateway, self.store_events) = (gateway, store_events);
         for key in self.gateway_links.dialed.iter_peers() {
             self.gateway.handle_connect(self.inputs.get_now(), key);
         }

@@ -91,7 +91,7 @@ impl CoordinatorModel {
     }
 }
 
-fn create_decline(dispatch: &Dispatch) -> PolicyDecline {
+pub fn create_decline(dispatch: &Dispatch) -> PolicyDecline {
     PolicyDecline {
         descriptor_hash: dispatch.descriptor_hash,
         statement_hash: dispatch.statement.compute_hash(),

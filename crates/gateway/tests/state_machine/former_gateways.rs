@@ -1,13 +1,13 @@
 //! Pending requests whose requester key is retired.
 
 use frostproof_protocol::{
-    Authorization, Canonical, FormerGateway, GatewayEntry, ManifestDocument, PublicKey, RequestId,
-    RequesterEntry, verify_signature, wire::CoordinatorToGateway,
+    Authorization, Canonical, FormerGateway, GatewayEntry, ManifestDocument, PolicyDecline,
+    PublicKey, RequestId, RequesterEntry, verify_signature, wire::CoordinatorToGateway,
 };
 use frostproof_store::{RefusalCode, RequestResult};
 
 use crate::{
-    coordinator_model::report_policy_declines,
+    coordinator_model::{create_decline, report_policy_declines},
     harness::{Harness, get_node_key},
 };
 
@@ -93,6 +93,55 @@ fn requests_of_a_replaced_key_are_refused_once_it_is_declared_stolen() {
     assert_authorizations_revoked(&harness, ids);
 }
 
+/// The manifest still lists the key. The first request is dispatched before the theft is known.
+fn report_theft(harness: &mut Harness) -> [RequestId; 2] {
+    let first_id = harness.submit_request("group-1", "first", u64::MAX);
+    let dispatch = harness.dispatches.pop_front().unwrap();
+    (harness.gateway).set_stolen_keys([harness.requester_key].into());
+    harness.return_signature(&dispatch);
+    let second_id = harness.submit_request("group-1", "second", u64::MAX);
+    harness.advance_clock(100);
+    assert!(harness.dispatches.is_empty());
+    [first_id, second_id]
+}
+
+#[test]
+fn requests_of_a_stolen_key_are_refused_before_its_edition_commits() {
+    let mut harness = Harness::new();
+    harness.list_requester();
+    harness.publish_edition(harness.manifest.get_document().clone());
+    let ids = report_theft(&mut harness);
+    assert_authorizations_revoked(&harness, ids);
+}
+
+#[test]
+fn requests_of_a_stolen_key_are_withheld_until_an_edition_is_committed() {
+    let mut harness = Harness::new();
+    harness.list_requester();
+    let ids = report_theft(&mut harness);
+    assert_eq!(ids.map(|id| harness.get_result(id)), [None, None]);
+    harness.publish_edition(harness.manifest.get_document().clone());
+    harness.process_outputs();
+    assert!(harness.dispatches.is_empty());
+    assert_authorizations_revoked(&harness, ids);
+}
+
+#[test]
+fn new_leader_accepts_no_retained_signature_for_a_stolen_key() {
+    let mut harness = Harness::new();
+    harness.list_requester();
+    harness.publish_edition(harness.manifest.get_document().clone());
+    let ids = ["first", "second"].map(|key| harness.submit_request("group-1", key, u64::MAX));
+    let dispatch = harness.dispatches.pop_front().unwrap();
+    harness.start_standby();
+    (harness.gateway).set_stolen_keys([harness.requester_key].into());
+    (0..2).for_each(|index| crate::failover::send_status(&mut harness, index, 1024));
+    harness.gateway.start_term(harness.get_now(), 100);
+    harness.return_signature(&dispatch);
+    harness.process_outputs();
+    assert_authorizations_revoked(&harness, ids);
+}
+
 fn assert_authorizations_revoked(harness: &Harness, ids: [RequestId; 2]) {
     for id in ids {
         assert!(matches!(
@@ -148,15 +197,17 @@ fn leader_whose_manifest_changes_the_group_key_authorizes_nothing_again() {
     assert!(requester_keys.all(|key| key != get_node_key("leader")));
 }
 
-/// Lists `gateway-0` as a requester of the group, beside the leader.
+/// Lists one more gateway as a requester of the group, beside the leader.
 fn list_other_gateway(document: &mut ManifestDocument) {
+    let index = document.gateways.len();
+    let name = format!("gateway-{index}");
     document.gateways.push(GatewayEntry {
-        name: "gateway-0".parse().unwrap(),
-        key: get_node_key("gateway-0"),
-        address: "localhost:1".parse().unwrap(),
-        replication_address: "localhost:2".parse().unwrap(),
+        name: name.parse().unwrap(),
+        key: get_node_key(&name),
+        address: format!("host-{index}:1").parse().unwrap(),
+        replication_address: format!("host-{index}:2").parse().unwrap(),
     });
-    let gateway = &document.gateways[0];
+    let gateway = &document.gateways[index];
     document.groups[1].requesters.push(gateway.name.clone());
     document.requesters.push(
         RequesterEntry {
@@ -193,4 +244,55 @@ fn policy_that_omits_the_leader_refuses_no_request_of_a_replaced_key() {
     }
     assert_eq!(ids.map(|id| harness.get_result(id)), [None, None]);
     assert_eq!(list_needed_gateways(&mut harness), ["gateway-0"]);
+}
+
+/// Members 0 to 5 decline the leader's key. Members 9 to 14 have declined that of `gateway-0`.
+fn decline_two_gateways(harness: &mut Harness) {
+    while let Some(dispatch) = harness.dispatches.pop_front() {
+        let earlier_decline = PolicyDecline {
+            requester_key: get_node_key("gateway-0"),
+            ..create_decline(&dispatch.1)
+        };
+        harness.set_current_declines(&earlier_decline, 9..15);
+        report_policy_declines(harness, &dispatch, 0..6);
+    }
+}
+
+#[test]
+fn request_of_a_replaced_key_is_refused_once_every_gateway_is_declined() {
+    let (mut harness, ids) = retire_key_and_edit(Some(FormerGateway::Replaced), list_other_gateway);
+    decline_two_gateways(&mut harness);
+    for id in ids {
+        assert!(matches!(
+            harness.get_result(id),
+            Some(RequestResult::Refused {
+                code: RefusalCode::PolicyDeclined,
+                ..
+            })
+        ));
+    }
+    assert!(list_needed_gateways(&mut harness).is_empty());
+}
+
+#[test]
+fn leader_asks_for_no_gateway_that_the_members_have_declined() {
+    let (mut harness, ids) = retire_key_and_edit(Some(FormerGateway::Replaced), |document| {
+        (0..2).for_each(|_| list_other_gateway(document))
+    });
+    decline_two_gateways(&mut harness);
+    assert_eq!(ids.map(|id| harness.get_result(id)), [None, None]);
+    assert_eq!(list_needed_gateways(&mut harness), ["gateway-1"]);
+}
+
+#[test]
+fn transfers_that_finish_no_request_back_off() {
+    let (mut harness, _) = retire_key_and_edit(Some(FormerGateway::Replaced), |document| {
+        document.groups[1].requesters.pop();
+        list_other_gateway(document);
+    });
+    for expected_interval_count in [1, 2, 4] {
+        let interval_count = (1..10).find(|_| !list_needed_gateways(&mut harness).is_empty());
+        assert_eq!(interval_count, Some(expected_interval_count));
+        harness.change_leader();
+    }
 }

@@ -180,7 +180,7 @@ impl Harness {
 
     pub fn start_standby(&mut self) {
         let signers = self.manifest.get_document().signers.iter();
-        (self.gateway, self.events) = Gateway::new(
+        let (mut gateway, events) = Gateway::new(
             self.manifest.clone(),
             &derive_node_key("leader"),
             self.reader.clone(),
@@ -188,6 +188,8 @@ impl Harness {
             self.get_now(),
             (self.coordinators.into_iter()).chain(signers.map(|signer| signer.key)),
         );
+        gateway.inherit_transfer_counts(&self.gateway);
+        (self.gateway, self.events) = (gateway, events);
     }
 
     pub fn start_term(&mut self) {
