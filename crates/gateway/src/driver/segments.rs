@@ -180,7 +180,7 @@ impl SegmentTasks {
                     self.archive_failures
                         .inc_by(report.archive_error.is_some().into());
                     has_backlog = report.moved_count > 0;
-                    report.archive_error.map_or(Ok(()), Err)
+                    (report.archive_error.or(report.removal_error)).map_or(Ok(()), Err)
                 });
             let delay = match result {
                 Ok(()) => {

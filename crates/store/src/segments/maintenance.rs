@@ -37,6 +37,8 @@ pub struct MaintenanceReport {
     pub moved_count: usize,
     /// Of the object store. The next pass tries again.
     pub archive_error: Option<io::Error>,
+    /// Of a local file that is no longer needed. The next pass tries again.
+    pub removal_error: Option<io::Error>,
 }
 
 impl SegmentMaintenance {
@@ -55,9 +57,11 @@ impl SegmentMaintenance {
             return Ok(None);
         }
         let result = self.maintain_files();
-        if !(result.as_ref())
-            .is_ok_and(|report| report.backlog_count == 0 && report.archive_error.is_none())
-        {
+        if !(result.as_ref()).is_ok_and(|report| {
+            report.backlog_count == 0
+                && report.archive_error.is_none()
+                && report.removal_error.is_none()
+        }) {
             self.segments.mark_changed();
         }
         result.map(Some)
@@ -113,14 +117,13 @@ impl SegmentMaintenance {
             self.backend.create_view().persist()?;
             segments.terms.set_durable_pruned_count(pruned_count);
         }
-        segments.remove_unused_files(&unused_files)?;
-
         let mut report = MaintenanceReport {
             local_count,
             archived_count: record_count.saturating_sub(local_count),
             backlog_count: 0,
             moved_count: 0,
             archive_error: None,
+            removal_error: segments.remove_unused_files(&unused_files).err(),
         };
         if let Some(archive) = &segments.archive {
             archivable_records.sort_by_key(|record| record.number);

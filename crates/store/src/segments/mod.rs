@@ -296,15 +296,17 @@ impl SegmentStore {
             source,
             cause,
         };
-        if !error.is_loss() {
-            return io::Error::new(error.cause.kind(), error);
+        if error.needs_repair() {
+            let kind = match source {
+                Source::Local(kind) => kind,
+                Source::Archive => FileKind::Data,
+            };
+            self.lock_damaged_files().insert((number, kind));
         }
-        let kind = match source {
-            Source::Local(kind) => kind,
-            Source::Archive => FileKind::Data,
-        };
-        self.lock_damaged_files().insert((number, kind));
-        io::Error::new(io::ErrorKind::InvalidData, error)
+        match error.is_loss() {
+            true => io::Error::new(io::ErrorKind::InvalidData, error),
+            false => io::Error::new(error.cause.kind(), error),
+        }
     }
 
     /// Derives the index file from the data file.

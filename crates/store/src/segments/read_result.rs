@@ -57,9 +57,16 @@ impl SegmentError {
 
     /// Returns whether this copy of the file is known to be missing or damaged.
     pub(crate) fn is_loss(&self) -> bool {
-        use io::ErrorKind::{InvalidData, NotFound};
+        self.needs_repair() && self.cause.kind() != io::ErrorKind::PermissionDenied
+    }
+
+    /// Returns whether another copy should replace this one.
+    pub(super) fn needs_repair(&self) -> bool {
+        use io::ErrorKind::{InvalidData, NotFound, OutOfMemory};
         match self.source {
-            Source::Local(_) => !crate::backend::is_transient(&self.cause),
+            Source::Local(_) => {
+                !crate::backend::is_transient(&self.cause) && self.cause.kind() != OutOfMemory
+            }
             Source::Archive => matches!(self.cause.kind(), InvalidData | NotFound),
         }
     }

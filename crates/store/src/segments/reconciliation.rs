@@ -37,9 +37,11 @@ pub struct ArchiveReconciler {
     tasks: VecDeque<Task>,
     /// Of segments that were not deleted at the last listing. Another gateway may be writing one.
     staged_files: Vec<(ObjectName, PathBuf)>,
-    /// Both as of the last listing, so that only a change is logged.
+    /// Those of the last listing that have no record and no noted deletion.
+    unknown_names: HashSet<ObjectName>,
+    /// Only a change of either is logged.
     logged_copy_count: Option<usize>,
-    unknown_count: usize,
+    logged_unknown_count: usize,
 }
 
 #[derive(Debug)]
@@ -47,8 +49,8 @@ pub struct ReconciliationReport {
     pub completed_count: usize,
     /// Of a deletion or a copy. A later pass tries again.
     pub error: Option<io::Error>,
-    /// Whether the configured store now has each object that a previous one could supply. Only one
-    /// report says so.
+    /// Whether the configured store now has each object. Only one report says so, and only if there
+    /// was a previous store.
     pub has_left_previous_stores: bool,
 }
 
@@ -68,7 +70,8 @@ impl SegmentMaintenance {
             tasks: VecDeque::new(),
             staged_files: Vec::new(),
             logged_copy_count: None,
-            unknown_count: 0,
+            unknown_names: HashSet::new(),
+            logged_unknown_count: 0,
         })
     }
 
@@ -166,7 +169,9 @@ impl ArchiveReconciler {
         );
         listing_result?;
 
+        // A previous store that lacks an object may only be unmounted.
         let has_all_copies = self.next_listing_at.is_some()
+            && maintenance.segments.lock_damaged_files().is_empty()
             && !(self.tasks.iter()).any(|task| matches!(task, Task::CopyObject(_)));
         Ok(ReconciliationReport {
             completed_count: task_count - failed_indexes.len(),
@@ -187,7 +192,8 @@ impl ArchiveReconciler {
                 .map(|name| Task::CopyObject(name.number)),
         );
         let copy_count = tasks.len();
-        let (recorded_count, mut unknown_names) = (maintenance.read_recorded_count()?, Vec::new());
+        let (recorded_count, mut unknown_names) =
+            (maintenance.read_recorded_count()?, HashSet::new());
         for name in stored_names
             .iter()
             .filter(|name| name.number < recorded_count)
@@ -195,7 +201,7 @@ impl ArchiveReconciler {
             match maintenance.read_record(name.number)? {
                 Some(record) if record.data.hash == name.data_hash => {}
                 None if maintenance.is_deleted(name)? => tasks.push(Task::DeleteObject(*name)),
-                _ => unknown_names.push(*name),
+                _ => drop(unknown_names.insert(*name)),
             }
         }
         let staged_files = archive.list_staged_files()?;
@@ -216,16 +222,18 @@ impl ArchiveReconciler {
                 "listed this cluster's objects"
             );
         }
-        if let Some(name) = unknown_names.iter().min()
-            && unknown_names.len() != self.unknown_count
+        // A deletion is noted a moment after it is applied, so one listing proves nothing.
+        let kept_names = Vec::from_iter(unknown_names.intersection(&self.unknown_names));
+        if let Some(name) = kept_names.iter().min()
+            && kept_names.len() != self.logged_unknown_count
         {
             tracing::warn!(
-                object_count = unknown_names.len(),
-                first = %build_object_path(owner, *name),
+                object_count = kept_names.len(),
+                first = %build_object_path(owner, **name),
                 "keeping objects that this gateway has never had a segment for"
             );
         }
-        self.unknown_count = unknown_names.len();
+        (self.logged_unknown_count, self.unknown_names) = (kept_names.len(), unknown_names);
         // So that the gateways share the work, and no group of failing tasks is always first.
         tasks.shuffle(&mut rand::rng());
         self.tasks = tasks.into();

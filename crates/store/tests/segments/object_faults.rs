@@ -1,6 +1,6 @@
 //! An object store that answers wrongly, slowly or for only some objects.
 
-use std::time::Instant;
+use std::{os::unix::fs::PermissionsExt, time::Instant};
 
 use object_store::local::LocalFileSystem;
 
@@ -110,4 +110,34 @@ fn each_object_fails_alone() {
         .unwrap();
     assert!(reconciler.run_pass(Instant::now()).unwrap().error.is_some());
     assert_eq!(objects.list_paths(), denied_paths);
+}
+
+#[test]
+fn file_that_cannot_be_removed_stops_no_archiving() {
+    let (workload, objects) = (Workload::with_segments(70), FaultyStore::default());
+    let (directory, store) = workload.create_store(objects.create_archive());
+    let name = format!("{INCARNATION:032x}-{:010}-{}.data", 0, "0".repeat(64));
+    fs::create_dir(directory.path().join("segments").join(name)).unwrap();
+    let report = run_maintenance(&store);
+    assert!(report.removal_error.is_some() && report.archived_count == 2);
+}
+
+#[test]
+fn unreadable_file_is_no_loss() {
+    let (directory, mut store) = Workload::with_segments(55).create_store(None);
+    let key = list_records(&mut store)[0].build_data_key();
+    for path in list_files(&directory.path().join("segments"), "data") {
+        fs::set_permissions(path, fs::Permissions::from_mode(0o000)).unwrap();
+    }
+    let (scrubber, maintenance) = (Scrubber::new(&store), SegmentMaintenance::new(&store));
+    let read_file = move || {
+        // Root reads a file of any mode. This affects only the calling thread.
+        let mut sets = rustix::thread::capabilities(None).unwrap();
+        sets.effective = rustix::thread::CapabilitySet::empty();
+        rustix::thread::set_capabilities(None, sets).unwrap();
+        let error = scrubber.read_value(&key).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::PermissionDenied, "{error}");
+        assert_eq!(maintenance.list_damaged_keys().unwrap(), [key]);
+    };
+    std::thread::spawn(read_file).join().unwrap();
 }

@@ -195,6 +195,12 @@ fn previous_store_is_needed_until_its_objects_are_copied() {
     assert!(Scrubber::new(&store).read_value(&key).is_err());
 
     previous.set_faults(Faults::default());
+    let (path, maintenance) = (&previous.list_paths()[0], SegmentMaintenance::new(&store));
+    let moved_path = "elsewhere".into();
+    block_on(previous.objects.rename(path, &moved_path)).unwrap();
+    assert!(!reconcile_store(&store).has_left_previous_stores);
+    block_on(previous.objects.rename(&moved_path, path)).unwrap();
+    assert!(maintenance.list_damaged_keys().unwrap().is_empty());
     assert!(reconcile_store(&store).has_left_previous_stores);
     assert_eq!(objects.list_paths(), previous.list_paths());
     workload.compare_with(&store).unwrap();
