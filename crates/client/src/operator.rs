@@ -80,6 +80,16 @@ impl Client {
         Ok(body.map(|body| body.revision))
     }
 
+    /// Returns the signer's enrollments that the gateways hold, unverified. Release 0.4.0 returns none.
+    pub async fn list_own_enrollments(&self) -> Result<Vec<Signed<Enrollment>>, Error> {
+        #[derive(Deserialize)]
+        struct Body {
+            enrollments: Vec<Signed<Enrollment>>,
+        }
+        let body: Option<Body> = self.fetch_if_supported(&["signer", "enrollments"]).await?;
+        Ok(body.map_or(Vec::new(), |body| body.enrollments))
+    }
+
     pub async fn upload_enrollment(&self, enrollment: &Signed<Enrollment>) -> Result<(), Error> {
         let call = self.create_operator_call(Method::PUT, &["signer", "enrollment"])?;
         (self

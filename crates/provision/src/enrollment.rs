@@ -137,7 +137,7 @@ pub fn check_new_enrollments(manifest: &Manifest, previous: Option<&Manifest>) -
 
 /// Checks that `shares` holds the secret of this signer's verifying share in each of its groups that
 /// is not retired. Returns its entry and its groups, apart from `skipped_groups`. For a descriptor in
-/// `checked_hashes`, it compares only the share's identifier.
+/// `checked_hashes`, it compares only the share's identifier, and the share may have been lost.
 pub fn check_own_shares<'a>(
     manifest: &'a Manifest,
     operator_key: &PublicKey,
@@ -173,7 +173,7 @@ pub fn check_own_shares<'a>(
                 signer.name
             ),
             None => ensure!(
-                group.retired,
+                group.retired || checked_hashes.contains(&group.descriptor_hash),
                 subject,
                 "the shares file has no share for its group_key"
             ),
@@ -187,7 +187,7 @@ pub fn check_own_shares<'a>(
 /// Accepts every group of `manifest`, which must be validated, that lists `key` as a member,
 /// apart from `skipped_groups`.
 ///
-/// A retired group without a share is accepted only again: if `accepted_hashes`, or the signer's
+/// A group without a share is accepted only again: if `accepted_hashes`, or the signer's
 /// enrollment in `manifest`, has its descriptor. Nothing else shows that the signer is its member.
 pub fn create_enrollment(
     manifest: &Manifest,

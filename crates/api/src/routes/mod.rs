@@ -78,6 +78,7 @@ pub(crate) fn build_router(parts: Arc<Parts>, context: &ApiContext) -> Router {
         .routes(routes!(uploads::get_signer_manifest))
         .routes(routes!(uploads::get_public_shares_revision))
         .routes(routes!(uploads::upload_public_shares))
+        .routes(routes!(uploads::list_enrollments))
         .routes(routes!(uploads::upload_enrollment))
         .routes(routes!(status::get_status))
         .routes(routes!(status::get_health))

@@ -12,8 +12,8 @@ use axum::{
 use frostproof_distribution::Publisher;
 use frostproof_node::get_unix_ms;
 use frostproof_protocol::{
-    Canonical, Hash, Name, PublicKey, PublicSharesUpload, Record, SignerEntry, TokenBinding,
-    verify_signature,
+    Canonical, Enrollment, Hash, Name, PublicKey, PublicSharesUpload, Record, Signed, SignerEntry,
+    TokenBinding, verify_signature,
 };
 use frostproof_provision::verify_signer_token;
 use serde::Serialize;
@@ -289,6 +289,31 @@ pub(super) async fn upload_public_shares(
         })
         .await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Enrollments {
+    /// That of the manifest and the uploaded one, if they exist.
+    #[schema(value_type = Vec<Object>)]
+    enrollments: Vec<Signed<Enrollment>>,
+}
+
+/// List the calling signer's enrollments, whose groups its next one must keep
+#[utoipa::path(
+    get, path = "/v1/signer/enrollments", tag = "manifest",
+    responses((status = 200, description = "The enrollments", body = Enrollments), (status = 403)),
+)]
+pub(super) async fn list_enrollments(
+    State(state): State<Arc<LocalState>>,
+    State(jobs): State<Arc<Jobs>>,
+    Operator { signer, .. }: Operator,
+) -> Result<Response, Problem> {
+    jobs.build_list_response(Hash(signer.key.0), move || {
+        let uploaded = state.reader.get_uploaded_enrollment(&signer.key)?;
+        let enrollments = Vec::from_iter(signer.enrollment.iter().cloned().chain(uploaded));
+        Ok(Json(Enrollments { enrollments }))
+    })
+    .await
 }
 
 /// Replace the calling signer's enrollment by one that accepts more groups

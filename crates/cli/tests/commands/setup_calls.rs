@@ -88,3 +88,24 @@ expect_failure 'an extract needs --key-file' frostproof manifest check ../regist
 frostproof manifest check ../registry/edition-5/signers/alpha.json --key-file node.key --shares-file shares.json"#,
     );
 }
+
+#[test]
+fn member_that_has_lost_a_share_enrolls_in_the_next_group() {
+    start_deployment().run(
+        r#"simulate_dkg is-odd 2 alpha/second beta/second gamma/second
+cp -p alpha/shares.json lost-share.json
+rm alpha/shares.json alpha/public-shares.json
+for signer in alpha beta gamma; do (cd $signer && frostproof keys import second --online); done
+printf '[[groups]]\nid = "is-odd"\nmembers = ["alpha", "beta", "gamma"]\n' >> registry/registry.toml
+publish 3
+cd alpha
+enroll() { frostproof manifest enroll --online --organization alpha.example --registry-gateways --yes "$@"; }
+expect_failure 'group is-odd: the shares file has no share' enroll --shares-file ../lost-share.json
+for lost_files in 'node.approvals.json node.enrollment.json manifest.json' ''; do
+  rm -f $lost_files
+  enroll > output.txt 2> error.txt
+  grep 'Enrolled in 2 group' output.txt
+  grep 'has no share of left-pad' error.txt
+done"#,
+    );
+}

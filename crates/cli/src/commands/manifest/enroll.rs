@@ -4,15 +4,16 @@ use std::{collections::HashSet, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use frostproof_protocol::{
-    Enrollment, Group, Hash, Manifest, Name, PublicKey, SigningKey, get_public_key,
+    Enrollment, Group, Hash, Manifest, Name, PublicKey, Signed, SigningKey, get_public_key,
 };
 use frostproof_provision::{
-    EnrollmentFile,
+    EnrollmentFile, SecretShare,
     approvals::{Approvals, Decisions, Review, Terms},
     create_enrollment,
     files::{Access, create_file},
     load_key_shares, load_manifest, load_signing_key,
     publication::RegistryKeys,
+    summarize_names,
 };
 
 use super::{
@@ -79,10 +80,25 @@ impl Arguments {
         let operator_key = get_public_key(&key);
         let mut accepted_hashes = self.list_enrolled_hashes(manifest, &operator_key)?;
         // The run that enrolled in a group has checked its share, and so does the signer.
-        let checked_hashes = match &published {
+        let mut checked_hashes = match &published {
             Some(extract) if extract.is_incremental => accepted_hashes.clone(),
             _ => HashSet::new(),
         };
+        let lost_groups = self.find_lost_groups(
+            manifest,
+            &operator_key,
+            &shares,
+            operator.as_ref(),
+            &mut accepted_hashes,
+        )?;
+        checked_hashes.extend(lost_groups.iter().map(|group| group.descriptor_hash));
+        let active_groups = lost_groups.iter().filter(|group| !group.retired);
+        if let Some(ids) = summarize_names(active_groups.map(|group| group.get_id())) {
+            let path = self.secrets.shares_file.display();
+            eprintln!(
+                "Warning: {path} has no share of {ids}, in which you have enrolled. The signer declines their rounds."
+            );
+        }
         // The registry may hold an enrollment in any accepted group, and an extract does not show that.
         accepted_hashes.extend(self.list_accepted_hashes(&approvals, &operator_key)?);
         self.record_skipped_groups(&self.find_skipped_groups(manifest, &accepted_hashes)?)?;
@@ -242,13 +258,47 @@ impl Arguments {
             .get_signer(operator_key)
             .and_then(|signer| signer.enrollment.clone());
         let uploaded = EnrollmentFile::load(&self.get_uploaded_path())?;
-        Ok(list_verified_hashes(uploaded, operator_key)
-            .chain(
-                listed
-                    .into_iter()
-                    .flat_map(|listed| listed.body.descriptor_hashes),
-            )
-            .collect())
+        Ok(
+            list_verified_hashes(uploaded.map(|file| file.enrollment), operator_key)
+                .chain(
+                    listed
+                        .into_iter()
+                        .flat_map(|listed| listed.body.descriptor_hashes),
+                )
+                .collect(),
+        )
+    }
+
+    /// Returns the groups in which this key has signed an enrollment, and of which `shares` has no share.
+    /// Each later enrollment must keep them. Adds what only `--output` or the gateways hold to `enrolled_hashes`.
+    fn find_lost_groups<'a>(
+        &self,
+        manifest: &'a Manifest,
+        operator_key: &PublicKey,
+        shares: &[SecretShare],
+        operator: Option<&OperatorConnection>,
+        enrolled_hashes: &mut HashSet<Hash>,
+    ) -> Result<Vec<&'a Group>> {
+        let group_keys: HashSet<_> = shares.iter().map(|share| share.group_key).collect();
+        let groups = manifest.get_groups().values().map(|group| &**group);
+        let mut groups = Vec::from_iter(groups.filter(|group| {
+            !group_keys.contains(&group.entry.group_key)
+                && group.descriptor.find_operator(operator_key).is_some()
+        }));
+        if (groups.iter()).any(|group| !enrolled_hashes.contains(&group.descriptor_hash)) {
+            let mut enrollments = match operator {
+                Some(operator) => {
+                    operator.call_gateways(async |client| client.list_own_enrollments().await)?
+                }
+                None => Vec::new(),
+            };
+            enrollments.extend(
+                read_earlier_output::<EnrollmentFile>(&self.output)?.map(|file| file.enrollment),
+            );
+            enrolled_hashes.extend(list_verified_hashes(enrollments, operator_key));
+        }
+        groups.retain(|group| enrolled_hashes.contains(&group.descriptor_hash));
+        Ok(groups)
     }
 
     /// Returns the descriptors that the operator has approved or written to `--output` before.
@@ -258,9 +308,11 @@ impl Arguments {
         operator_key: &PublicKey,
     ) -> Result<HashSet<Hash>> {
         let earlier = read_earlier_output::<EnrollmentFile>(&self.output)?;
-        Ok(list_verified_hashes(earlier, operator_key)
-            .chain(approvals.list_descriptor_hashes())
-            .collect())
+        Ok(
+            list_verified_hashes(earlier.map(|file| file.enrollment), operator_key)
+                .chain(approvals.list_descriptor_hashes())
+                .collect(),
+        )
     }
 
     fn approve_terms(&self, mut reviews: Vec<Review>, enrollment: &Enrollment) -> Result<()> {
@@ -302,12 +354,12 @@ impl Arguments {
 }
 
 fn list_verified_hashes(
-    file: Option<EnrollmentFile>,
+    enrollments: impl IntoIterator<Item = Signed<Enrollment>>,
     operator_key: &PublicKey,
 ) -> impl Iterator<Item = Hash> {
-    file.into_iter()
-        .filter(|file| file.enrollment.verify(operator_key).is_ok())
-        .flat_map(|file| file.enrollment.body.descriptor_hashes)
+    (enrollments.into_iter())
+        .filter(|enrollment| enrollment.verify(operator_key).is_ok())
+        .flat_map(|enrollment| enrollment.body.descriptor_hashes)
 }
 
 fn find_groups<'a>(manifest: &'a Manifest, option: &str, ids: &[Name]) -> Result<Vec<&'a Group>> {
