@@ -97,7 +97,7 @@ impl Uploader {
 }
 
 /// Returns the stored shares, and their revision.
-pub(crate) fn load_public_shares(
+fn load_public_shares(
     state: &LocalState,
     operator_key: &PublicKey,
 ) -> Result<Option<(PublicShares, u64)>, Problem> {

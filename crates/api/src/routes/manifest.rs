@@ -13,18 +13,21 @@ use utoipa::{IntoParams, ToSchema};
 use super::page::Page;
 use crate::{
     authentication::Admin,
-    body::BodyReader,
+    body::{BodyReader, parse_body},
     edition_service::PublicationError,
     extract::{Query, WaitQuery, parse_cursor, parse_header},
     jobs::Jobs,
     limits::LOG_TIMEOUT,
     local_state::LocalState,
     problem::{ErrorCode, Problem},
-    uploader::load_public_shares,
 };
 
 /// Room for about 20,000 groups of 15 as JSON, or for 70,000 new ones in an incremental edition.
 const MAX_PUBLICATION_BYTES: usize = 96 << 20;
+/// A page ends with the upload that reaches this size, far below the clients' limit for a response.
+const UPLOADS_PAGE_BYTES: usize = 8 << 20;
+/// A hash's digits, two quotes and a comma.
+const HASH_JSON_BYTES: usize = 67;
 const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Outside the body, in which release 0.3.0 rejects an unknown field.
 const HEADER_SIGNATURE_FIELD: &str = "Edition-Header-Signature";
@@ -267,17 +270,28 @@ pub(super) async fn list_uploads(
             query.limit,
             Some,
         )?;
-        page.try_map(|operator_key| {
-            Ok(Uploads {
+        let (mut items, mut next_cursor, mut size_bytes) = (Vec::new(), page.next_cursor, 0);
+        for operator_key in page.items {
+            if size_bytes >= UPLOADS_PAGE_BYTES {
+                next_cursor = Some(get_cursor(&operator_key).to_string());
+                break;
+            }
+            let record = state.reader.get_public_shares(&operator_key)?;
+            let enrollment = match query.enrollments {
+                Some(false) => None,
+                _ => state.reader.get_uploaded_enrollment(&operator_key)?,
+            };
+            size_bytes += record.as_ref().map_or(0, |record| record.json.len())
+                + (enrollment.as_ref()).map_or(0, |signed| {
+                    signed.body.descriptor_hashes.len() * HASH_JSON_BYTES
+                });
+            items.push(Uploads {
                 operator_key,
-                public_shares: load_public_shares(&state, &operator_key)?.map(|(shares, _)| shares),
-                enrollment: match query.enrollments {
-                    Some(false) => None,
-                    _ => state.reader.get_uploaded_enrollment(&operator_key)?,
-                },
-            })
-        })
-        .map(Json)
+                public_shares: record.map(|record| parse_body(&record.json)).transpose()?,
+                enrollment,
+            });
+        }
+        Ok(Json(Page { items, next_cursor }))
     })
     .await
 }

@@ -8,8 +8,9 @@ use frostproof_protocol::{
     Name, PublicSharesUpload, Signed, SigningKey, TokenBinding, get_public_key,
 };
 use frostproof_provision::create_signer_token;
+use frostproof_store::{Command, PublicSharesRecord};
 use reqwest::{Method, RequestBuilder};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::cluster::*;
 
@@ -171,4 +172,49 @@ async fn partitioned_gateway_serves_no_extract() {
     (follower.replica.is_partitioned).store(true, Ordering::Relaxed);
     let call = Operator::new(&cluster).build_call(&follower, Method::GET, "/v1/signer/manifest");
     Reply::fetch(call).await.expect_problem(503, "unavailable");
+}
+
+#[tokio::test]
+async fn page_of_uploads_ends_at_a_size_limit() {
+    const SHARE_COUNT: usize = 4000;
+    let (cluster, leader, _) = Cluster::start(Default::default()).await;
+    let manifest = cluster.manifest.borrow().clone();
+    let mut expected_keys = Vec::from_iter(
+        manifest
+            .get_document()
+            .signers
+            .iter()
+            .map(|signer| signer.key),
+    );
+    expected_keys.sort();
+    for key in &expected_keys {
+        let share =
+            json!({"threshold": 10, "group_key": key, "identifier": key, "verifying_share": key});
+        let shares =
+            Value::from_iter((0..SHARE_COUNT).map(|index| (format!("new-{index}"), share.clone())));
+        cluster.commit_command(Command::SavePublicShares(PublicSharesRecord {
+            operator_key: *key,
+            revision: 1,
+            json: json!({"version": 1, "operator_key": key, "shares": shares})
+                .to_string()
+                .into(),
+        }));
+    }
+    let (mut keys, mut query) = (Vec::new(), Some(String::new()));
+    while let Some(cursor) = query {
+        let path = format!("/v1/uploads?limit=1000{cursor}");
+        let page = leader.client.get(&path).await.expect_status(200);
+        assert!(page.to_string().len() < 12 << 20);
+        for item in page["items"].as_array().unwrap() {
+            assert_eq!(
+                item["public_shares"]["shares"].as_object().unwrap().len(),
+                SHARE_COUNT
+            );
+            keys.push(item["operator_key"].clone());
+        }
+        query = page["next_cursor"]
+            .as_str()
+            .map(|cursor| format!("&cursor={cursor}"));
+    }
+    assert_eq!(json!(keys), json!(expected_keys));
 }
