@@ -249,6 +249,21 @@ impl FileReports {
             && (connected_keys.iter()).all(|key| self.has_edition(key, manifest))
     }
 
+    /// Forgets each of `offline_keys` whose files lack `manifest`. The link of a hung gateway stays
+    /// open long after the leader has stopped hearing it.
+    pub fn without_offline_gateways(
+        mut self,
+        manifest: &Manifest,
+        offline_keys: impl Iterator<Item = PublicKey>,
+    ) -> Self {
+        for key in offline_keys {
+            if !self.has_edition(&key, manifest) {
+                self.0.remove(&key);
+            }
+        }
+        self
+    }
+
     /// Whether the log can take over `manifest` from the files: it lists exactly the voters, and each runs it.
     pub fn is_unanimous(&self, manifest: &Manifest, voter_keys: &[PublicKey]) -> bool {
         has_exact_voters(manifest, voter_keys)
@@ -514,5 +529,29 @@ mod tests {
         assert_eq!(decide(&[&same, &same, &None], 3), [false, false]);
         assert_eq!(decide(&[&same, &same, &same, &different], 4), [true, false]);
         assert_eq!(decide(&[&same, &same, &same], 2), [true, false]);
+    }
+
+    #[test]
+    fn offline_gateway_with_an_open_link_blocks_no_installed_edition() {
+        let [manifest, other] = [2, 1].map(|serial| build_manifest(serial, &[0, 1, 2], &[]));
+        let voter_keys = [0, 1, 2].map(derive_key);
+        let is_installed = |editions: [&Arc<Manifest>; 3], offline_indexes: &[u8]| {
+            let files = editions.map(|edition| {
+                Some(GatewayFiles {
+                    digest: edition.get_digest(),
+                    registry_keys: Vec::new(),
+                })
+            });
+            FileReports(voter_keys.into_iter().zip(files).collect())
+                .without_offline_gateways(
+                    &manifest,
+                    offline_indexes.iter().copied().map(derive_key),
+                )
+                .is_installed(&manifest, &voter_keys)
+        };
+        assert!(is_installed([&manifest, &manifest, &other], &[2]));
+        assert!(is_installed([&manifest, &manifest, &other], &[1, 2]));
+        assert!(!is_installed([&manifest, &manifest, &other], &[1]));
+        assert!(!is_installed([&manifest, &other, &other], &[1, 2]));
     }
 }

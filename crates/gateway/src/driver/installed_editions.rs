@@ -6,7 +6,8 @@ use std::{sync::Arc, time::Duration};
 use frostproof_api::PublicationError;
 use frostproof_distribution::GatewayFiles;
 use frostproof_protocol::PublicKey;
-use frostproof_store::{Command, EDITION_COMMAND_VERSION};
+use frostproof_store::{ClusterView, Command, EDITION_COMMAND_VERSION};
+use tokio::sync::watch;
 
 use super::edition_log::{Authority, EditionLog};
 use crate::{
@@ -18,10 +19,14 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Never returns.
-pub(super) async fn commit_installed_editions(log: Arc<EditionLog>) {
+pub(super) async fn commit_installed_editions(
+    log: Arc<EditionLog>,
+    cluster_view: watch::Receiver<Arc<ClusterView>>,
+) {
     let mut last_failure = None;
     loop {
-        let failure = (take_step(&log).await.err()).map(|error| error.to_string());
+        let view = cluster_view.borrow().clone();
+        let failure = (take_step(&log, &view).await.err()).map(|error| error.to_string());
         if let Some(error) = failure.as_ref().filter(|_| failure != last_failure) {
             tracing::warn!(error, "cannot commit the installed edition yet");
         }
@@ -35,7 +40,7 @@ pub(super) async fn commit_installed_editions(log: Arc<EditionLog>) {
     }
 }
 
-async fn take_step(log: &EditionLog) -> Result<(), PublicationError> {
+async fn take_step(log: &EditionLog, view: &ClusterView) -> Result<(), PublicationError> {
     let (status, version) = (log.replica.get_status(), log.reader.get_command_version());
     let voter_keys = Vec::from_iter(status.voter_keys.iter().copied().map(PublicKey));
     let running = log.manifest.borrow().clone();
@@ -49,6 +54,10 @@ async fn take_step(log: &EditionLog) -> Result<(), PublicationError> {
         reports.insert(log.own_key, Some(own_files));
         FileReports(reports)
     };
+
+    let offline_keys = (running.get_document().gateways.iter())
+        .filter(|entry| entry.key != log.own_key && view.offline_gateways.contains_key(&entry.name))
+        .map(|entry| entry.key);
 
     let is_leading = status.leading_term.is_some();
     let has_edition = log.reader.get_edition_head().is_some();
@@ -71,7 +80,8 @@ async fn take_step(log: &EditionLog) -> Result<(), PublicationError> {
         tracing::info!(version, "raised the command version");
     } else if let Some(manifest) = &candidate
         && (!is_leading || has_edition)
-        && list_reports().is_installed(manifest, &voter_keys)
+        && (list_reports().without_offline_gateways(manifest, offline_keys))
+            .is_installed(manifest, &voter_keys)
     {
         log.commit_edition(manifest.clone().into(), Authority::Files)
             .await?;

@@ -199,7 +199,6 @@ async fn serve(
         load_state: loader.state.subscribe(),
         publication_lock: Arc::default(),
     });
-    tokio::spawn(installed_editions::commit_installed_editions(log.clone()));
     let (dialed_sender, dialed_events) =
         tokio::sync::mpsc::channel(peer_links::EVENT_CHANNEL_CAPACITY);
     tokio::spawn(peer_links::dial_gateways(
@@ -222,6 +221,10 @@ async fn serve(
     let metrics = Metrics::register(&mut registry);
     let api_metrics = ApiMetrics::register(&mut registry);
     let cluster_view = watch::Sender::default();
+    tokio::spawn(installed_editions::commit_installed_editions(
+        log.clone(),
+        cluster_view.subscribe(),
+    ));
     registry.register_collector(Box::new(state_metrics::StateCollector {
         reader: reader.clone(),
         status: replica.watch_status(),
