@@ -17,7 +17,7 @@ use frostproof_protocol::{
         decode_message,
     },
 };
-use frostproof_provision::load_signing_key;
+use frostproof_provision::{MinimumSerial, load_signing_key};
 use frostproof_transport::{
     ADDRESS_DIRECTORY_NAME, Identity, Link, LinkEvent, LinkOptions, ListenerGuard, spawn_listener,
 };
@@ -194,8 +194,15 @@ async fn listen_for_signers(
     manifests: watch::Receiver<Arc<Manifest>>,
     events: mpsc::Sender<LinkEvent>,
 ) -> std::io::Result<ListenerGuard> {
+    let minimum_serial = MinimumSerial::read(&config.data_dir);
+    if let Err(error) = minimum_serial.check_edition(&manifests.borrow()) {
+        tracing::warn!(%error, "data_dir lacks the last edition; admitting no signer until it arrives");
+    }
+    // A coordinator without signers gets no request.
     let is_authorized = Arc::new(move |key: &[u8; 32]| {
-        (manifests.borrow().get_signer(&PublicKey(*key))).is_some_and(|signer| !signer.retired)
+        let manifest = manifests.borrow();
+        minimum_serial.check_edition(&manifest).is_ok()
+            && (manifest.get_signer(&PublicKey(*key))).is_some_and(|signer| !signer.retired)
     });
     let options = LinkOptions {
         max_frame_bytes: MAX_SIGNER_FRAME_BYTES,

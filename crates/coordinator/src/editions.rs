@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use frostproof_distribution::Reloads;
 use frostproof_protocol::{Manifest, PublicKey};
 use frostproof_provision::{
-    ManifestUpdate, is_edition_in_files, load_node_manifest, read_loaded_serial,
+    ManifestUpdate, is_edition_in_files, load_coordinator_manifest, read_loaded_serial,
 };
 use tokio::task::block_in_place;
 
@@ -62,10 +62,11 @@ fn load_edition(
     check_manifest: impl FnOnce(&Manifest) -> Result<()>,
 ) -> Result<Edition> {
     let mut accepted = None;
-    let result = load_node_manifest(&config.manifest, &config.data_dir, update, |manifest| {
-        check_manifest(&manifest)?;
-        Ok(accepted.insert(manifest).clone())
-    });
+    let result =
+        load_coordinator_manifest(&config.manifest, &config.data_dir, update, |manifest| {
+            check_manifest(&manifest)?;
+            Ok(accepted.insert(manifest).clone())
+        });
     let (manifest, is_saved) = match (result, accepted) {
         (Ok(manifest), _) => (manifest, true),
         // A `data_dir` that has never taken a record is misconfigured rather than full.

@@ -20,6 +20,7 @@ use crate::{
     MAX_MANIFEST_BYTES, Result,
     error::{ResultExt, ensure},
     files::{Access, read_file, replace_file, replace_file_with},
+    sector_file::{decode_with_checksum, encode_with_checksum},
 };
 
 pub const CHANGES_FILE_NAME: &str = "edition.changes";
@@ -74,11 +75,7 @@ impl EditionCopy {
             return Ok(None);
         }
         let bytes = read_file(&path, Access::Public, MAX_MANIFEST_BYTES)?;
-        let (body, _) = (bytes.split_last_chunk())
-            .filter(|(body, checksum)| Hash::digest(body).0 == **checksum)
-            .ok_or("the file is damaged: its checksum does not match")
-            .with_path(&path)?;
-        Self::from_canonical_bytes(body).map(Some).with_path(&path)
+        decode_with_checksum(&bytes, &path).map(Some)
     }
 
     /// Checks the digest, but does not validate the entries.
@@ -160,8 +157,7 @@ impl EditionCopy {
         }
         (copy.serial, copy.digest) = (manifest.get_document().serial, manifest.get_digest());
         copy.is_only_copy = is_only_copy;
-        let mut bytes = copy.to_canonical_bytes();
-        bytes.extend(Hash::digest(&bytes).0);
+        let bytes = encode_with_checksum(&copy);
         replace_file(&directory.join(CHANGES_FILE_NAME), Access::Public, &bytes)?;
         copy.remove_other_snapshots(directory);
         Ok(())

@@ -333,6 +333,17 @@ pub fn create_file(path: &Path, access: Access, bytes: &[u8]) -> Result<()> {
     .with_path(path)
 }
 
+/// Like [`replace_file_with`], but fails with [`io::ErrorKind::AlreadyExists`] if the file exists.
+pub fn create_file_with(
+    path: &Path,
+    access: Access,
+    write: impl FnOnce(&File) -> io::Result<()>,
+) -> io::Result<()> {
+    write_atomically(path, access, &[], write, |file| {
+        file.persist_noclobber(path)
+    })
+}
+
 fn write_atomically(
     path: &Path,
     access: Access,

@@ -20,8 +20,10 @@ mod import;
 mod key_files;
 mod loader;
 mod manifest_files;
+mod minimum_serial;
 mod polynomial;
 pub mod publication;
+mod sector_file;
 mod signed_change;
 mod signer_token;
 mod transition;
@@ -42,14 +44,16 @@ pub use key_files::{
     SecretShare, load_key_shares, load_signing_key, save_key_shares, save_signing_key,
 };
 pub use loader::{
-    LOADED_EDITION_FILE_NAME, ManifestUpdate, SignerFiles, load_node_manifest,
-    load_signer_manifest, read_loaded_serial,
+    LOADED_EDITION_FILE_NAME, ManifestUpdate, SignerFiles, is_last_edition_incremental,
+    load_coordinator_manifest, load_node_manifest, load_signer_manifest, read_loaded_serial,
 };
 pub use manifest_files::{
     MAX_MANIFEST_BYTES, ManifestPreamble, is_edition_in_files, load_manifest,
     read_delivered_manifest, read_installed_manifest, read_manifest, read_manifest_with_base,
     read_node_manifest, save_manifest,
 };
+pub use minimum_serial::{MINIMUM_SERIAL_FILE_NAME, MinimumSerial};
+pub use sector_file::SectorFile;
 pub use signed_change::{IncrementalPublication, SignedChange};
 pub use signer_token::{create_signer_token, verify_signer_token};
 pub use transition::{Transition, check_enrollments_remain, iter_groups_below_threshold};

@@ -1,7 +1,8 @@
 //! Loads a node's edition, and keeps a durable record of the one that it has accepted.
 //!
 //! An edition that release 0.3.0 could load is recorded in that release's JSON files, so that the
-//! node can go back. An incremental one is recorded only in the [`EditionCopy`].
+//! node can go back. An incremental one is recorded in the [`EditionCopy`]. The [`MinimumSerial`]
+//! outlasts the loss of either.
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -13,7 +14,7 @@ use frostproof_protocol::{Hash, Manifest, PublicKey};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    CHANGES_FILE_NAME, EditionCopy, Error, MAX_MANIFEST_BYTES, Result, SecretShare,
+    CHANGES_FILE_NAME, EditionCopy, Error, MAX_MANIFEST_BYTES, MinimumSerial, Result, SecretShare,
     approvals::Approvals,
     error::{ResultExt, ensure},
     files::{
@@ -41,6 +42,12 @@ pub fn read_loaded_serial(data_directory: &Path) -> Option<u64> {
                 .map(|copy| copy.serial),
         )
         .max()
+}
+
+/// Returns whether the last edition that the node with `data_directory` ran is in no JSON record.
+pub fn is_last_edition_incremental(data_directory: &Path) -> bool {
+    read_recorded_serial(&data_directory.join(LOADED_EDITION_FILE_NAME))
+        .is_ok_and(|serial| serial.unwrap_or(0) < MinimumSerial::read(data_directory).0)
 }
 
 fn read_recorded_serial(path: &Path) -> Result<Option<u64>> {
@@ -82,7 +89,7 @@ struct EditionDetails {
 ///
 /// The manifest must pass [`crate::check_manifest_update`] against the current one, or else against the
 /// edition that was last loaded with `data_directory`. Only new descriptors pay for the curve
-/// checks. The caller holds the data directory's lock.
+/// checks. An edition below the [`MinimumSerial`] is refused. The caller holds the data directory's lock.
 ///
 /// `accept` makes the role's own checks. The edition is recorded only if it succeeds, so a refused
 /// edition keeps the node neither from restarting with the previous one nor from loading a correction.
@@ -92,10 +99,22 @@ pub fn load_node_manifest<T, E: From<Error>>(
     update: Option<&ManifestUpdate>,
     accept: impl FnOnce(Arc<Manifest>) -> Result<T, E>,
 ) -> Result<T, E> {
-    load_edition(path.as_ref(), data_directory.as_ref(), update, None, accept)
+    let (path, data_directory) = (path.as_ref(), data_directory.as_ref());
+    load_edition(path, data_directory, update, NodeRole::Gateway, accept)
 }
 
-/// Like [`load_node_manifest`], with the rules of [`crate::check_extract_update`].
+/// Like [`load_node_manifest`], but also returns an edition below the [`MinimumSerial`], with which
+/// the node must do nothing but fetch a later one.
+pub fn load_coordinator_manifest<T, E: From<Error>>(
+    path: &Path,
+    data_directory: &Path,
+    update: Option<&ManifestUpdate>,
+    accept: impl FnOnce(Arc<Manifest>) -> Result<T, E>,
+) -> Result<T, E> {
+    load_edition(path, data_directory, update, NodeRole::Coordinator, accept)
+}
+
+/// Like [`load_coordinator_manifest`], with the rules of [`crate::check_extract_update`].
 pub fn load_signer_manifest<T, E: From<Error>>(
     path: &Path,
     data_directory: &Path,
@@ -103,16 +122,35 @@ pub fn load_signer_manifest<T, E: From<Error>>(
     signer: &SignerFiles<'_>,
     accept: impl FnOnce(Arc<Manifest>) -> Result<T, E>,
 ) -> Result<T, E> {
-    load_edition(path, data_directory, update, Some(signer), accept)
+    load_edition(
+        path,
+        data_directory,
+        update,
+        NodeRole::Signer(signer),
+        accept,
+    )
+}
+
+/// A gateway runs only an edition that it has saved. The other roles also run one from memory.
+#[derive(Clone, Copy)]
+enum NodeRole<'a> {
+    Gateway,
+    Coordinator,
+    Signer(&'a SignerFiles<'a>),
 }
 
 fn load_edition<T, E: From<Error>>(
     path: &Path,
     data_directory: &Path,
     update: Option<&ManifestUpdate>,
-    signer: Option<&SignerFiles<'_>>,
+    role: NodeRole<'_>,
     accept: impl FnOnce(Arc<Manifest>) -> Result<T, E>,
 ) -> Result<T, E> {
+    let is_gateway = matches!(role, NodeRole::Gateway);
+    let signer = match role {
+        NodeRole::Signer(signer) => Some(signer),
+        NodeRole::Gateway | NodeRole::Coordinator => None,
+    };
     let stored = StoredEditions::open(data_directory, update.map(|update| &update.current))?;
     let delivered = update.filter(|update| update.delivered.is_some());
     let (manifest, source, is_only_in_copy) = match update {
@@ -170,7 +208,18 @@ fn load_edition<T, E: From<Error>>(
     }
     validate_changes(known, &manifest, |hash| validated_hashes.contains(hash))
         .with_subject(&source)?;
+    if let Err(error) = stored.minimum_serial.check_edition(&manifest) {
+        return match is_gateway {
+            true => Err(Error::new(source, error).into()),
+            false => accept(manifest),
+        };
+    }
     let accepted = accept(manifest.clone())?;
+    if !is_gateway {
+        // The node runs the edition even if a later write fails. An upgraded node must start on a
+        // full disk, and a delivery repeats this write below.
+        let _ = MinimumSerial::raise(data_directory, &manifest);
+    }
 
     // Before the record, which would make a start refuse the older file.
     if delivered.is_some() && !is_only_in_copy {
@@ -192,6 +241,10 @@ fn load_edition<T, E: From<Error>>(
         if is_only_in_copy {
             result?;
         }
+    }
+    // A gateway's `manifest` file may be uncommitted, and the JSON records have its serial.
+    if delivered.is_some() {
+        MinimumSerial::raise(data_directory, &manifest)?;
     }
     Ok(accepted)
 }

@@ -15,7 +15,7 @@ use serde::{
 };
 
 use crate::{
-    CHANGES_FILE_NAME, EditionCopy, Result,
+    CHANGES_FILE_NAME, EditionCopy, MinimumSerial, Result,
     error::ResultExt,
     files::{Access, HashWriter, read_file, replace_file, write_json},
     validate_manifest,
@@ -163,6 +163,7 @@ pub(crate) struct StoredEditions<'a> {
     pub copy: Option<EditionCopy>,
     /// An edition that the node has validated: the running one, or else that of `copy`.
     pub known: Option<Arc<Manifest>>,
+    pub minimum_serial: MinimumSerial,
 }
 
 pub(crate) struct FoundEdition {
@@ -173,16 +174,24 @@ pub(crate) struct FoundEdition {
 }
 
 impl<'a> StoredEditions<'a> {
-    /// With a `running` edition, or if it is only a cache, a damaged copy counts as none.
+    /// A damaged copy counts as none, unless it may be the only record of the node's serial.
     pub fn open(directory: &'a Path, running: Option<&Arc<Manifest>>) -> Result<Self> {
+        let minimum_serial = MinimumSerial::read(directory);
+        let running_serial = running.map(|manifest| manifest.get_document().serial);
         let (mut copy, mut known) = (None, running.cloned());
-        match (EditionCopy::read(directory), running) {
-            (result, Some(_)) => copy = result.unwrap_or_default(),
-            (Err(error), None) => return Err(error),
-            (Ok(None), None) => {}
-            (Ok(Some(stored)), None) => match stored.load_manifest(directory) {
-                Ok(manifest) => (copy, known) = (Some(stored), Some(Arc::new(manifest))),
-                Err(error) if stored.is_only_copy => return Err(error),
+        match EditionCopy::read(directory) {
+            Err(error) if running.is_none() && minimum_serial.0 == 0 => return Err(error),
+            Err(_) | Ok(None) => {}
+            Ok(Some(stored)) if Some(stored.serial) <= running_serial => copy = Some(stored),
+            Ok(Some(stored)) => match stored.load_manifest(directory) {
+                Ok(manifest) => (copy, known) = (Some(stored), known.or(Some(manifest.into()))),
+                Err(error)
+                    if running.is_none()
+                        && stored.is_only_copy
+                        && stored.serial > minimum_serial.0 =>
+                {
+                    return Err(error);
+                }
                 Err(_) => {}
             },
         }
@@ -190,6 +199,7 @@ impl<'a> StoredEditions<'a> {
             directory,
             copy,
             known,
+            minimum_serial,
         })
     }
 
@@ -237,18 +247,25 @@ impl<'a> StoredEditions<'a> {
 /// Returns and validates the later of the file at `path` and the edition that was last delivered to
 /// the node with `data_directory`. The node may be running.
 pub fn read_node_manifest(path: &Path, data_directory: &Path) -> Result<Arc<Manifest>> {
-    // The node may replace its snapshot between the reads of the two files.
-    let open = || StoredEditions::open(data_directory, None);
-    let stored = open().or_else(|_| open())?;
-    let FoundEdition { manifest, path, .. } = stored.find_latest(path)?;
+    let find_edition = || {
+        let stored = StoredEditions::open(data_directory, None)?;
+        let found = stored.find_latest(path)?;
+        (stored.minimum_serial.check_edition(&found.manifest)).with_path(&found.path)?;
+        Result::<_>::Ok((stored, found))
+    };
+    // The node may save an edition between the reads of two files.
+    let (stored, FoundEdition { manifest, path, .. }) =
+        find_edition().or_else(|_| find_edition())?;
     validate_changes(stored.known.as_deref(), &manifest, |_| false).with_path(&path)?;
     Ok(manifest)
 }
 
-/// Returns the edition that was last delivered to the node with `data_directory`, if any.
+/// Returns the edition that was last delivered to the node with `data_directory`, unless there is
+/// none, or the node has lost it.
 pub fn read_delivered_manifest(data_directory: &Path) -> Result<Option<Arc<Manifest>>> {
-    let delivered = StoredEditions::open(data_directory, None)?.find_delivered(None)?;
-    Ok(delivered.map(|edition| edition.manifest))
+    let stored = StoredEditions::open(data_directory, None)?;
+    let manifest = stored.find_delivered(None)?.map(|edition| edition.manifest);
+    Ok(manifest.filter(|manifest| stored.minimum_serial.check_edition(manifest).is_ok()))
 }
 
 /// Returns whether [`read_node_manifest`] yields `edition` or a later one.

@@ -185,10 +185,18 @@ fn format_summary(summary: &LogSummary) -> String {
         "The hash chain is intact.\nrecords: {}\nsegments: {}\nlast hash: {}\n",
         summary.record_count, summary.segment_count, summary.head_hash
     );
-    text + &format_notes(summary.continues_from, &summary.torn_tails)
+    text + &format_notes(
+        summary.continues_from,
+        &summary.torn_tails,
+        &summary.conflicting_paths,
+    )
 }
 
-fn format_notes(continues_from: Option<Hash>, torn_tails: &[TornTail]) -> String {
+fn format_notes(
+    continues_from: Option<Hash>,
+    torn_tails: &[TornTail],
+    conflicting_paths: &[PathBuf],
+) -> String {
     let mut text = String::new();
     if let Some(hash) = continues_from {
         text += &format!("note: earlier segments are absent; their last hash must be {hash}\n");
@@ -198,6 +206,12 @@ fn format_notes(continues_from: Option<Hash>, torn_tails: &[TornTail]) -> String
             "note: {} ends in {} bytes of an interrupted write, which are not part of the chain\n",
             tail.path.display(),
             tail.byte_count
+        );
+    }
+    for path in conflicting_paths {
+        text += &format!(
+            "note: {} is another version of its segment; it was not read, and may hold other records\n",
+            path.display()
         );
     }
     text
@@ -218,7 +232,11 @@ fn search_log(
     let (entries, omitted_count) = (result.entries, result.omitted_count);
     eprint!(
         "{}",
-        format_notes(result.continues_from, &result.torn_tails)
+        format_notes(
+            result.continues_from,
+            &result.torn_tails,
+            &result.conflicting_paths
+        )
     );
     for path in &result.damaged_index_paths {
         eprintln!(
@@ -231,7 +249,7 @@ fn search_log(
         .count();
     if uncertain_count > 0 {
         eprintln!(
-            "note: {uncertain_count} of these records may not match --name or --subject: their lists are incomplete"
+            "note: {uncertain_count} of these records may not match --name or --subject: their lists are incomplete, or release 0.3.0 or earlier wrote them without digests"
         );
     }
     if omitted_count > 0 {

@@ -88,6 +88,34 @@ echo text > file; frostproof sign --group left-pad file"#,
     assert!(output.contains("The group is retired"), "{output}");
 }
 
+#[test]
+fn each_role_recovers_an_incremental_edition_whose_copy_is_damaged_or_deleted() {
+    let (mut shell, guide) = (Shell::start(), SetupGuide::reserve_ports());
+    for section in ["Starting a cluster", "Adding a publisher", "Many groups"] {
+        shell.run(&guide.read_section(section));
+    }
+    shell.run(FUNCTIONS_SCRIPT);
+    shell.run(
+        r#"wait_for_serial 3
+for node in coordinator-0 alpha beta gamma gateway-0 gateway-1 gateway-2; do kill "$(cat $node/pid)"; wait "$(cat $node/pid)"; rm $node/log; done
+for node in gateway-0 coordinator-0 alpha; do echo >> $node/data/edition.changes; done
+rm gateway-1/data/edition.changes beta/data/edition.changes
+start coordinator coordinator-0; for node in alpha beta gamma; do start signer $node; done
+for node in coordinator-0 alpha beta; do
+  until grep -s ' started\|^error' $node/log; do sleep 0.1; done
+  grep 'lacks the last edition.*has run serial 3' $node/log
+done"#,
+    );
+    shell.assert_failure(APPROVE, "has run serial 3");
+    shell.run(
+        r#"for node in gateway-0 gateway-1 gateway-2; do start gateway $node; done
+for url in $(echo $FROSTPROOF_URL | tr , ' '); do (FROSTPROOF_URL=$url; wait_for_serial 3); done
+echo text > file; frostproof sign --group left-pad file
+ls gateway-1/data/edition.changes beta/data/edition.changes"#,
+    );
+    shell.run(APPROVE);
+}
+
 const REMOVE_REQUESTER_SCRIPT: &str = r#"
 sed -i 's/, "gateway-2"\]/]/' registry/registry.toml
 publish 3

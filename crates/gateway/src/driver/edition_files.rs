@@ -11,9 +11,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use frostproof_protocol::{EditionHeader, Manifest, ManifestDocument, Signed};
 use frostproof_provision::{
-    ManifestPreamble, ManifestUpdate,
+    ManifestPreamble, ManifestUpdate, MinimumSerial,
     files::{Access, replace_file},
-    load_node_manifest,
+    is_last_edition_incremental, load_node_manifest,
     publication::{RegistryKeys, load_edition_header},
     read_delivered_manifest, read_installed_manifest, read_loaded_serial, save_manifest,
     validate_manifest, validate_manifest_update,
@@ -34,7 +34,8 @@ pub(super) struct EditionFiles {
 /// Where a restart would find the running manifest.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum ManifestSource {
-    /// The `manifest` file beside an empty `data_dir`. An earlier committed edition may replace it.
+    /// The `manifest` file beside a `data_dir` that is empty or has lost its copy. An earlier committed
+    /// edition may replace it.
     Seed,
     /// One of the files. `data_dir` records its serial.
     Files,
@@ -76,11 +77,18 @@ impl EditionFiles {
         &self,
         check: impl FnOnce(&Manifest) -> Result<()>,
     ) -> Result<InitialEditions> {
-        let delivered = match self.data_dir.join(COMMIT_MARKER_FILE_NAME).try_exists()? {
+        let has_commit_marker = self.data_dir.join(COMMIT_MARKER_FILE_NAME).try_exists()?;
+        let delivered = match has_commit_marker {
             true => read_delivered_manifest(&self.data_dir)?,
             false => None,
         };
+        let has_lost_copy =
+            has_commit_marker && delivered.is_none() && is_last_edition_incremental(&self.data_dir);
         let (running, source, candidate) = if let Some(delivered) = delivered {
+            // Release 0.4.0 recorded no minimum. A start must not need free disk space.
+            if let Err(error) = MinimumSerial::raise(&self.data_dir, &delivered) {
+                tracing::warn!(%error, "cannot record the edition's serial");
+            }
             let file = self.read_later_file(&delivered)?;
             let candidate = self
                 .check_candidate(&delivered, file)
@@ -89,11 +97,16 @@ impl EditionFiles {
                     None
                 });
             (delivered, ManifestSource::Copy, candidate)
-        } else if read_loaded_serial(&self.data_dir).is_some() {
+        } else if !has_lost_copy && read_loaded_serial(&self.data_dir).is_some() {
             let accept = |manifest: Arc<Manifest>| check(&manifest).map(|()| manifest);
             let running = load_node_manifest(&self.manifest_path, &self.data_dir, None, accept)?;
             (running, ManifestSource::Files, None)
         } else {
+            if has_lost_copy {
+                tracing::warn!(
+                    "the copy of the edition in data_dir is damaged or missing; waiting for the committed edition"
+                );
+            }
             let seed = read_installed_manifest(&self.manifest_path, &self.data_dir, None)?;
             validate_manifest(&seed).with_context(|| self.manifest_path.display().to_string())?;
             (seed, ManifestSource::Seed, None)

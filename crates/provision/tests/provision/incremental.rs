@@ -113,7 +113,10 @@ fn added_group_is_the_only_one_that_is_resolved_sent_and_written() {
 
     let mut written = node.read_files();
     written.retain(|name, bytes| files.get(name) != Some(bytes));
-    assert_eq!(Vec::from_iter(written.keys()), [CHANGES_FILE_NAME]);
+    assert_eq!(
+        Vec::from_iter(written.keys()),
+        [CHANGES_FILE_NAME, MINIMUM_SERIAL_FILE_NAME]
+    );
     assert!(written[CHANGES_FILE_NAME].len() < 2000);
 }
 
@@ -252,6 +255,7 @@ fn cached_file_is_read_again_after_any_change() {
     );
 }
 
+/// Release 0.4.0 wrote no minimum serial, so the copy is the only record of its own.
 #[test]
 fn damaged_copy_stops_a_start_unless_it_is_only_a_cache() {
     let mut node = Node::start(1);
@@ -284,24 +288,69 @@ fn damaged_copy_stops_a_start_unless_it_is_only_a_cache() {
         }
         if is_cache {
             node.add_group();
+            fs::remove_file(node.directory.path().join(MINIMUM_SERIAL_FILE_NAME)).unwrap();
         }
     }
 }
 
-/// Deleting the file is how an operator starts a node whose copy is damaged.
+fn load_coordinator_files(
+    directory: &Path,
+    update: Option<&ManifestUpdate>,
+) -> Result<Arc<Manifest>> {
+    load_coordinator_manifest(&directory.join("manifest.json"), directory, update, Ok)
+}
+
 #[test]
-#[should_panic(expected = "known issue: the node starts with an earlier edition")]
-fn known_issue_k19_node_without_its_changes_file_starts_with_an_earlier_edition() {
+fn node_that_has_lost_its_copy_acts_under_no_earlier_edition_and_saves_the_copy_again() {
     let mut node = Node::start(0);
     node.deliver(|document| document.groups[0].retired = true)
         .unwrap();
-    assert_eq!(node.restart().unwrap().get_document().serial, 2);
-    let path = node.directory.path().join(CHANGES_FILE_NAME);
-    fs::remove_file(path).unwrap();
-    let serial = (node.restart().ok()).map(|manifest| manifest.get_document().serial);
-    assert_ne!(
-        serial,
-        Some(1),
-        "known issue: the node starts with an earlier edition"
-    );
+    let (directory, mut files) = (node.directory.path(), node.read_files());
+    files.retain(|name, _| name == CHANGES_FILE_NAME || name.ends_with(".snapshot"));
+    for (name, mut bytes) in files {
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        for is_deleted in [false, true] {
+            match is_deleted {
+                true => fs::remove_file(directory.join(&name)).unwrap(),
+                false => fs::write(directory.join(&name), &bytes).unwrap(),
+            }
+            let path = directory.join("manifest.json");
+            for result in [node.restart(), read_node_manifest(&path, directory)] {
+                let error = result.map(drop).unwrap_err().to_string();
+                assert!(error.contains("has run serial 2"), "{name}: {error}");
+            }
+            assert!(read_delivered_manifest(directory).unwrap().is_none());
+
+            let current = load_coordinator_files(directory, None).unwrap();
+            let minimum_serial = MinimumSerial::read(directory);
+            minimum_serial.check_edition(&current).unwrap_err();
+            let update = ManifestUpdate {
+                current,
+                delivered: Some(node.manifest.clone()),
+                is_incremental: true,
+            };
+            let loaded = load_coordinator_files(directory, Some(&update)).unwrap();
+            minimum_serial.check_edition(&loaded).unwrap();
+            let restarted = node.restart().unwrap();
+            assert_eq!(restarted.get_digest(), node.manifest.get_digest());
+        }
+    }
+}
+
+#[test]
+fn edition_that_cannot_be_saved_raises_the_minimum_serial_only_where_it_runs() {
+    let node = Node::start(0);
+    let directory = node.directory.path();
+    fs::remove_file(directory.join(CHANGES_FILE_NAME)).unwrap();
+    fs::create_dir(directory.join(CHANGES_FILE_NAME)).unwrap();
+    let update = ManifestUpdate {
+        current: node.manifest.clone(),
+        delivered: Some(change_edition(&node.manifest, |_| ())),
+        is_incremental: true,
+    };
+    assert!(load_files(directory, Some(&update)).is_err());
+    assert_eq!(MinimumSerial::read(directory), MinimumSerial(0));
+    assert!(load_coordinator_files(directory, Some(&update)).is_err());
+    assert_eq!(MinimumSerial::read(directory), MinimumSerial(2));
 }

@@ -1,7 +1,7 @@
 //! Replaces each closed segment with a compressed copy of all its bytes, damaged ones included.
 //!
-//! The archive is durable and has been read back against its checksum before the segment is deleted. Where a crash leaves
-//! both, readers use the segment, and the next pass compresses it again.
+//! The archive is durable and has been read back against its checksum before the segment is deleted. No archive is
+//! replaced: `duplicates` decides where both files exist.
 
 use std::{
     fs,
@@ -9,9 +9,10 @@ use std::{
     path::Path,
 };
 
-use frostproof_provision::files::{Access, replace_file_with};
+use frostproof_provision::files::{Access, create_file_with};
 
 use super::{
+    duplicates::resolve_duplicate,
     index::{INDEX_DIRECTORY, Index},
     keys::SegmentKeys,
     segment::{get_archive_path, get_segment_path, list_segments, open_segment_file},
@@ -23,6 +24,7 @@ const COMPRESSION_LEVEL: i32 = 1;
 const WINDOW_LOG: u32 = 16;
 
 /// Compresses and indexes the segments before `open_index`. One call may run at a time.
+/// Each segment fails alone, and the error is that of the first.
 pub(crate) fn archive_segments(directory: &Path, open_index: u64) -> io::Result<()> {
     let mut segments = list_segments(directory)?;
     segments.split_off(&open_index);
@@ -33,24 +35,33 @@ pub(crate) fn archive_segments(directory: &Path, open_index: u64) -> io::Result<
             || segments.range(range.clone()).next().is_none()
             || segments.range(range).any(|(_, is_archived)| !is_archived)
     })?;
-    for (segment_index, is_archived) in segments {
-        if !is_archived {
-            index.add_segment(segment_index, compress_segment(directory, segment_index)?)?;
-        } else if !index.has_segment(segment_index) {
-            let keys = match SegmentKeys::read(&get_archive_path(directory, segment_index)) {
-                Err(error) if error.raw_os_error().is_none() => SegmentKeys::for_damaged_segment(),
-                result => result?,
-            };
-            index.add_segment(segment_index, keys)?;
+    let mut result = Ok(());
+    for segment_index in segments.into_keys() {
+        if !index.has_segment(segment_index) {
+            let keys = archive_segment(directory, segment_index);
+            let added = keys.and_then(|keys| index.add_segment(segment_index, keys));
+            result = result.and(added.map_err(|error| {
+                io::Error::new(error.kind(), format!("segment {segment_index}: {error}"))
+            }));
         }
     }
-    Ok(())
+    result
+}
+
+fn archive_segment(directory: &Path, index: u64) -> io::Result<SegmentKeys> {
+    if !resolve_duplicate(directory, index)? {
+        return compress_segment(directory, index);
+    }
+    match SegmentKeys::read(&get_archive_path(directory, index)) {
+        Err(error) if error.raw_os_error().is_none() => Ok(SegmentKeys::for_damaged_segment()),
+        result => result,
+    }
 }
 
 fn compress_segment(directory: &Path, index: u64) -> io::Result<SegmentKeys> {
     let path = get_segment_path(directory, index);
     let archive_path = get_archive_path(directory, index);
-    replace_file_with(&archive_path, Access::Secret, |archive| {
+    create_file_with(&archive_path, Access::Secret, |archive| {
         let mut encoder = zstd::Encoder::new(archive, COMPRESSION_LEVEL)?;
         encoder.include_checksum(true)?;
         encoder.window_log(WINDOW_LOG)?;

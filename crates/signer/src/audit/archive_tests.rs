@@ -342,3 +342,147 @@ fn oldest_archives_can_be_moved_away() {
     archive_segments(path, 4).unwrap();
     assert_eq!(list_files(&path.join("index")).len(), 2);
 }
+
+/// Returns the log, and the bytes that segment 2 had before its last record.
+fn create_log_and_earlier_segment() -> (TempDir, Vec<u8>) {
+    let directory = create_log(2);
+    let earlier_bytes = fs::read(get_segment_path(directory.path(), 2)).unwrap();
+    let mut writer = open_log(directory.path());
+    writer.append_records(&[create_record(22)]).unwrap();
+    writer.start_next_segment(30).unwrap();
+    archive_segments(directory.path(), 3).unwrap();
+    (directory, earlier_bytes)
+}
+
+/// A backup that deletes nothing holds both files. It may also lack the next segment.
+#[test]
+fn earlier_state_of_a_segment_neither_hides_nor_replaces_its_archive() {
+    for has_next_segment in [true, false] {
+        let (directory, earlier_bytes) = create_log_and_earlier_segment();
+        let path = directory.path();
+        if !has_next_segment {
+            fs::remove_file(get_segment_path(path, 3)).unwrap();
+        }
+        let expected = read_entries(path).unwrap();
+        let archive_bytes = fs::read(get_archive_path(path, 2)).unwrap();
+        fs::write(get_segment_path(path, 2), earlier_bytes).unwrap();
+        assert_eq!(read_entries(path).unwrap(), expected);
+        assert_eq!(list_times(&search_subject(path, 22).unwrap()), [22]);
+
+        open_log(path).append_records(&[create_record(31)]).unwrap();
+        archive_segments(path, 3).unwrap();
+        assert!(fs::read(get_archive_path(path, 2)).unwrap() == archive_bytes);
+        assert!(!get_segment_path(path, 2).exists());
+        assert!(read_entries(path).unwrap().starts_with(&expected));
+        assert!(read_log(path, drop).unwrap().conflicting_paths.is_empty());
+    }
+}
+
+/// The signer was restored from a backup, and has written other records under the same number.
+#[test]
+fn diverged_or_damaged_version_of_a_segment_is_kept_and_reported() {
+    let (other_directory, earlier_bytes) = create_log_and_earlier_segment();
+    let other_archive = fs::read(get_archive_path(other_directory.path(), 2)).unwrap();
+    let other_plain = zstd::decode_all(&other_archive[..]).unwrap();
+    let damaged_archive = other_archive[..other_archive.len() / 2].to_vec();
+    for (is_archive, bytes) in [
+        (true, other_archive),
+        (true, damaged_archive),
+        (false, other_plain),
+    ] {
+        let directory = create_log(2);
+        let path = directory.path();
+        fs::write(get_segment_path(path, 2), &earlier_bytes).unwrap();
+        let mut writer = open_log(path);
+        writer.append_records(&[create_record(29)]).unwrap();
+        writer.start_next_segment(30).unwrap();
+        let expected = read_entries(path).unwrap();
+        if is_archive {
+            fs::write(get_archive_path(path, 2), &bytes).unwrap();
+        } else {
+            archive_segments(path, 3).unwrap();
+            fs::write(get_segment_path(path, 2), &bytes).unwrap();
+        }
+        for _ in 0..3 {
+            assert_eq!(read_entries(path).unwrap(), expected);
+            let result = search_subject(path, 29).unwrap();
+            assert_eq!(list_times(&result), [29]);
+            let [conflicting_path] = &result.conflicting_paths[..] else {
+                panic!("{:?}", result.conflicting_paths);
+            };
+            assert!(fs::read(conflicting_path).unwrap() == bytes);
+            archive_segments(path, 3).unwrap();
+        }
+        assert!(!get_segment_path(path, 2).exists());
+    }
+}
+
+#[test]
+fn unreadable_segment_does_not_stop_the_later_ones() {
+    let directory = create_log(4);
+    let path = directory.path();
+    fs::remove_file(get_segment_path(path, 2)).unwrap();
+    fs::create_dir(get_segment_path(path, 2)).unwrap();
+    let error = archive_segments(path, 4).unwrap_err();
+    assert!(get_archive_path(path, 3).exists() && !get_segment_path(path, 3).exists());
+    assert_eq!(list_files(&path.join("index")).len(), 2);
+    assert!(error.to_string().starts_with("segment 2: "), "{error}");
+}
+
+/// Segment 2 has a record as release 0.3.0 wrote it, with the time 22.
+fn create_log_with_a_record_without_digests() -> TempDir {
+    let directory = create_log(2);
+    let (mut writer, mut record) = (open_log(directory.path()), create_record(22));
+    if let Event::Signed { statement } = &mut record.event {
+        (statement.digests, statement.digest_count) = (Vec::new(), None);
+    }
+    writer.append_records(&[record]).unwrap();
+    writer.start_next_segment(30).unwrap();
+    writer.start_next_segment(40).unwrap();
+    archive_segments(directory.path(), 4).unwrap();
+    directory
+}
+
+fn search_digest(directory: &Path, is_full_scan: bool) -> SearchResult {
+    let filter = Filter {
+        subject: Some(format!("sha256:{}", Hash([7; 32]))),
+        ..Filter::default()
+    };
+    let result = search_log(directory, &filter, 10, is_full_scan).unwrap();
+    let mut events = result.entries.iter().map(|entry| &entry.record.event);
+    assert!(events.all(|event| !filter.matches_recorded_subjects(event)));
+    result
+}
+
+#[test]
+fn search_by_digest_finds_a_record_without_digests_and_one_by_name_does_not() {
+    let directory = create_log_with_a_record_without_digests();
+    for is_full_scan in [true, false] {
+        let result = search_digest(directory.path(), is_full_scan);
+        assert_eq!(list_times(&result), [22]);
+    }
+    let result = search_subject(directory.path(), 99).unwrap();
+    assert_eq!(
+        (list_times(&result), result.read_segment_count),
+        (vec![], 1)
+    );
+}
+
+#[test]
+fn index_of_release_0_4_0_hides_no_record_and_is_rebuilt() {
+    let directory = create_log_with_a_record_without_digests();
+    let path = directory.path();
+    // The version, no entries, the segment's times, and the checksum of that block of segment 2.
+    let mut block = [1_u64, 0, 20, 22].map(u64::to_le_bytes).concat();
+    block.resize(8 * 511, 0);
+    let position = [2_u64, 3, 0].map(u64::to_le_bytes).concat();
+    block.extend(&Hash::digest(&[position, block.clone()].concat()).0[..8]);
+    fs::write(path.join("index/00000002-00000002.index"), &block).unwrap();
+    let result = search_digest(path, false);
+    assert_eq!(list_times(&result), [22]);
+    assert!(result.damaged_index_paths.is_empty());
+
+    archive_segments(path, 4).unwrap();
+    assert_eq!(list_times(&search_digest(path, false)), [22]);
+    assert_eq!(search_subject(path, 99).unwrap().read_segment_count, 1);
+}

@@ -59,8 +59,9 @@ impl Index {
                         .into_iter()
                         .map(|offset| range.start + offset as u64),
                 ),
-                // The signer has merged it.
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                // The signer has merged it, or replaces it since it has another version.
+                Err(error)
+                    if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Unsupported) => {}
                 Err(_) => damaged_paths.push(get_path(&self.directory, &range)),
             }
         }
@@ -90,12 +91,18 @@ impl Index {
         Ok(excluded_offsets)
     }
 
-    /// Also removes the inputs of an interrupted merge.
+    /// Also removes the inputs of an interrupted merge, and the files of other versions.
     pub fn remove_files_if(&mut self, is_obsolete: impl Fn(Range<u64>) -> bool) -> io::Result<()> {
         let longest_ends = BTreeMap::from_iter(self.ranges.iter().copied());
         let mut covered_end = 0;
         for (start, end) in self.ranges.clone() {
-            if end <= covered_end || end < longest_ends[&start] || is_obsolete(start..end) {
+            let has_other_version = IndexFile::open(&self.directory, &(start..end))
+                .is_err_and(|error| error.kind() == ErrorKind::Unsupported);
+            if has_other_version
+                || end <= covered_end
+                || end < longest_ends[&start]
+                || is_obsolete(start..end)
+            {
                 self.remove_file(start..end)?;
             } else {
                 covered_end = end;

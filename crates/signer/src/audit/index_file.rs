@@ -15,7 +15,8 @@ use std::{
 use frostproof_provision::files::{Access, replace_file_with};
 use sha2::{Digest, Sha256};
 
-const VERSION: u64 = 1;
+/// Version 1 had no key for records without digests.
+const VERSION: u64 = 2;
 const BLOCK_WORD_COUNT: usize = 511;
 const BLOCK_BYTES: usize = 8 * (BLOCK_WORD_COUNT + 1);
 /// An entry is a key's fingerprint, with the segment's offset in the file's range as its low byte.
@@ -70,7 +71,7 @@ pub(super) fn write_file(
     })
 }
 
-/// Damage is an error of kind [`ErrorKind::InvalidData`].
+/// Damage is an error of kind [`ErrorKind::InvalidData`], and another version [`ErrorKind::Unsupported`].
 pub(super) struct IndexFile {
     file: File,
     range: Range<u64>,
@@ -94,7 +95,7 @@ impl IndexFile {
         let version = file.read_word(0)?;
         if version != VERSION {
             let message = format!("version is {version}, expected {VERSION}");
-            return Err(io::Error::new(ErrorKind::InvalidData, message));
+            return Err(io::Error::new(ErrorKind::Unsupported, message));
         }
         file.entry_count = file.read_word(1)?;
         for offset in 1..=range.end - range.start {

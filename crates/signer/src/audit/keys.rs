@@ -24,6 +24,8 @@ pub(super) enum Key<'a> {
     /// A name or a digest.
     Subject(&'a str),
     IncompleteSubjects,
+    /// A statement's record predates the digests.
+    AbsentDigests,
 }
 
 impl Key<'_> {
@@ -37,6 +39,7 @@ impl Key<'_> {
             Self::StatementHash(text) => (5, text),
             Self::Subject(text) => (6, text),
             Self::IncompleteSubjects => (7, ""),
+            Self::AbsentDigests => (8, ""),
         };
         let digest = Sha256::new()
             .chain_update([tag])
@@ -62,8 +65,7 @@ struct KeyFields<'a> {
     name_count: usize,
     #[serde(default)]
     digests: Vec<Cow<'a, str>>,
-    #[serde(default)]
-    digest_count: usize,
+    digest_count: Option<usize>,
 }
 
 impl KeyFields<'_> {
@@ -76,7 +78,10 @@ impl KeyFields<'_> {
             Some(text)
         });
         let has_incomplete_list = is_incomplete(&self.names, self.name_count)
-            || is_incomplete(&self.digests, self.digest_count);
+            || is_incomplete(&self.digests, self.digest_count.unwrap_or(0));
+        // Only a statement's record has a `request_id`.
+        let lacks_digests =
+            self.request_id.is_some() && self.digest_count.is_none() && self.digest.is_none();
         let keys = [
             event.map(Key::Event),
             group.map(Key::Group),
@@ -85,6 +90,7 @@ impl KeyFields<'_> {
             self.statement_hash.map(Key::StatementHash),
             self.digest.map(Key::Subject),
             has_incomplete_list.then_some(Key::IncompleteSubjects),
+            lacks_digests.then_some(Key::AbsentDigests),
         ];
         let subjects = self.names.iter().chain(&self.digests);
         (keys.into_iter().flatten()).chain(subjects.map(|text| Key::Subject(text)))

@@ -3,6 +3,7 @@
 mod archive;
 #[cfg(test)]
 pub(crate) mod archive_tests;
+mod duplicates;
 mod history;
 mod index;
 mod index_file;

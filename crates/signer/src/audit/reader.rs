@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     AUDIT_LOG_VERSION, Record,
+    duplicates::{list_conflicting_files, select_file},
     segment::{
         INITIAL_HASH, SegmentScanner, Tail, get_archive_path, get_segment_path, list_segments,
         open_segment_file,
@@ -70,6 +71,8 @@ pub struct LogSummary {
     pub continues_from: Option<Hash>,
     pub head_hash: Hash,
     pub torn_tails: Vec<TornTail>,
+    /// Other versions of segments. They are not read, and may hold records that the chain lacks.
+    pub conflicting_paths: Vec<PathBuf>,
 }
 
 /// What [`read_segment`] learns beside the entries.
@@ -96,14 +99,16 @@ impl SegmentSummary {
 
 /// Passes each entry of the log in `directory` to `visit`, and stops at the first inconsistency.
 pub fn read_log(directory: &Path, mut visit: impl FnMut(Entry)) -> Result<LogSummary, AuditError> {
+    let segments = list_live_segments(directory)?;
     let mut summary = LogSummary {
         segment_count: 0,
         record_count: 0,
         continues_from: None,
         head_hash: INITIAL_HASH,
         torn_tails: Vec::new(),
+        conflicting_paths: find_conflicting_paths(directory, &segments)?,
     };
-    for index in list_live_segments(directory)?.into_keys() {
+    for index in segments.into_keys() {
         let segment = read_segment(directory, index, &mut visit)?;
         if summary.segment_count > 0 {
             segment.check_predecessor(summary.head_hash)?;
@@ -137,6 +142,18 @@ pub(super) fn list_live_segments(directory: &Path) -> Result<BTreeMap<u64, bool>
     Ok(segments)
 }
 
+/// `segments` is the result of [`list_live_segments`].
+pub(super) fn find_conflicting_paths(
+    directory: &Path,
+    segments: &BTreeMap<u64, bool>,
+) -> Result<Vec<PathBuf>, AuditError> {
+    let plain_segments = segments.iter().filter(|(_, is_archived)| !**is_archived);
+    list_conflicting_files(directory, plain_segments.map(|(index, _)| *index)).map_err(|cause| {
+        let path = directory.to_owned();
+        AuditError::Read { path, cause }
+    })
+}
+
 /// Verifies one segment or its archive, and passes its entries to `visit`.
 pub(super) fn read_segment(
     directory: &Path,
@@ -145,7 +162,11 @@ pub(super) fn read_segment(
 ) -> Result<SegmentSummary, AuditError> {
     // The archive exists before the segment is deleted.
     let path = get_segment_path(directory, index);
-    let (path, opened) = match File::open(&path) {
+    let plain_file = select_file(directory, index).and_then(|selection| match selection {
+        Some(selection) if selection.is_archive_selected => Err(ErrorKind::NotFound.into()),
+        _ => File::open(&path),
+    });
+    let (path, opened) = match plain_file {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             let path = get_archive_path(directory, index);
             let opened = open_segment_file(&path).map(|reader| (reader, None));

@@ -96,7 +96,7 @@ pub struct StatementSummary {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobSummary {
     pub publisher_key: PublicKey,
-    /// The SHA-256 of the ID token. `data_dir/jobs/TOKEN_HASH.json` has its [`frostproof_oidc::JobProof`].
+    /// The SHA-256 of the ID token. A file `data_dir/jobs/TOKEN_HASH*.json` has its [`frostproof_oidc::JobProof`].
     pub token_hash: Hash,
     pub claims: Claims,
 }
@@ -110,6 +110,11 @@ impl StatementSummary {
     /// Like [`Self::has_incomplete_names`], for `digests`. False for a record that predates them.
     pub fn has_incomplete_digests(&self) -> bool {
         is_incomplete(&self.digests, self.digest_count.unwrap_or(0))
+    }
+
+    /// Returns whether the record predates `digests`, and has no `digest` in their place.
+    pub fn lacks_digests(&self) -> bool {
+        self.digest_count.is_none() && self.digest.is_none()
     }
 
     pub(crate) fn truncate_list(texts: &TextList) -> Vec<String> {

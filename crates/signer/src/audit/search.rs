@@ -12,7 +12,7 @@ use super::{
     AuditError, Entry, Event, Record, TornTail,
     index::{INDEX_DIRECTORY, Index, Query},
     keys::Key,
-    reader::{SegmentSummary, list_live_segments, read_segment},
+    reader::{SegmentSummary, find_conflicting_paths, list_live_segments, read_segment},
     segment::INITIAL_HASH,
 };
 
@@ -41,6 +41,8 @@ pub struct SearchResult {
     /// Set if the search reached the first segment, and earlier ones were removed.
     pub continues_from: Option<Hash>,
     pub torn_tails: Vec<TornTail>,
+    /// As in [`super::LogSummary`].
+    pub conflicting_paths: Vec<PathBuf>,
     /// Their segments were read instead.
     pub damaged_index_paths: Vec<PathBuf>,
 }
@@ -63,6 +65,7 @@ impl Filter {
             && (self.subject.as_ref()).is_none_or(|text| {
                 may_lack_name
                     || may_lack_digest
+                    || is_incomplete_included && statement.lacks_digests() && is_digest(text)
                     || statement.names.contains(text)
                     || normalize_digest(text).is_some_and(|digest| {
                         statement.digests.contains(&digest) || statement.digest == Some(digest)
@@ -98,7 +101,8 @@ impl Filter {
         let digest = self.subject.as_deref().and_then(normalize_digest);
         let subject_keys = self.subject.as_deref().map(|text| {
             let texts = [text].into_iter().chain(digest.as_deref());
-            Vec::from_iter(texts.map(Key::Subject).chain([Key::IncompleteSubjects]))
+            let keys = texts.map(Key::Subject).chain([Key::IncompleteSubjects]);
+            Vec::from_iter(keys.chain(is_digest(text).then_some(Key::AbsentDigests)))
         });
         Query {
             conditions: (keys.into_iter().flatten().map(|key| vec![key]))
@@ -116,6 +120,12 @@ fn normalize_digest(text: &str) -> Option<String> {
     Some(format!("{algorithm}:{}", value.to_ascii_lowercase()))
 }
 
+/// Returns whether `text` has the form `ALGORITHM:HEX`.
+fn is_digest(text: &str) -> bool {
+    (text.split_once(':'))
+        .is_some_and(|(_, value)| value.bytes().all(|byte| byte.is_ascii_hexdigit()))
+}
+
 fn is_unset_or_equal<T: PartialEq>(expected: Option<T>, actual: Option<T>) -> bool {
     expected.is_none() || expected == actual
 }
@@ -129,7 +139,10 @@ pub fn search_log(
     is_full_scan: bool,
 ) -> Result<SearchResult, AuditError> {
     let segments = list_live_segments(directory)?;
-    let mut result = SearchResult::default();
+    let mut result = SearchResult {
+        conflicting_paths: find_conflicting_paths(directory, &segments)?,
+        ..SearchResult::default()
+    };
     let mut excluded_segments = Default::default();
     if !is_full_scan {
         (excluded_segments, result.damaged_index_paths) = match Index::open(directory) {

@@ -19,6 +19,7 @@ use frostproof_provision::files::{Access, replace_file};
 use super::{
     AUDIT_LOG_VERSION, Event, Record,
     archive::remove_temporary_files,
+    duplicates::resolve_duplicate,
     segment::{
         INITIAL_HASH, PADDING, SegmentScanner, Tail, encode_line, get_archive_path,
         get_segment_path, list_segments, open_segment_file,
@@ -55,10 +56,10 @@ impl LogWriter {
     pub fn open(directory: &Path, operator_key: PublicKey, unix_ms: u64) -> io::Result<Self> {
         create_directory(directory)?;
         remove_temporary_files(directory)?;
-        let Some((segment_index, is_archived)) = list_segments(directory)?.pop_last() else {
+        let Some((segment_index, _)) = list_segments(directory)?.pop_last() else {
             return Self::create_segment(directory, operator_key, 1, INITIAL_HASH, unix_ms);
         };
-        if is_archived {
+        if resolve_duplicate(directory, segment_index)? {
             let path = get_archive_path(directory, segment_index);
             tracing::error!(path = %path.display(), "the audit segment after this one was removed; starting a new segment");
             let head_hash = read_head_hash(&path)?;

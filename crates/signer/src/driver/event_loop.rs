@@ -19,7 +19,6 @@ use frostproof_protocol::{
     Manifest, PublicKey,
     wire::{HistoryMessage, decode_message},
 };
-use frostproof_provision::files::{Access, replace_file};
 use frostproof_transport::{EventSink, LinkEvent};
 use tokio::{
     runtime::Handle,
@@ -29,8 +28,8 @@ use tokio::{
 
 use super::{
     bundle_directory::BundleDirectory, clock::Clock, file_watch::FileWatch,
-    history_responder::HistoryResponder, policy_hook::HookRunner, reply_buffer::ReplyBuffer,
-    storage::Storage, worker_pools::WorkerPools,
+    history_responder::HistoryResponder, job_proofs::save_job_proof, policy_hook::HookRunner,
+    reply_buffer::ReplyBuffer, storage::Storage, worker_pools::WorkerPools,
 };
 use crate::{Incoming, Keyring, Metrics, Outgoing, Output, Policy, Signer, Time};
 
@@ -302,13 +301,10 @@ impl State {
                 Output::Bundle(operation) => self.environment.bundles.queue_operation(operation),
                 Output::FetchIssuerKeys(issuer) => self.start_key_fetch(issuer),
                 Output::SaveJobProof { token_hash, json } => {
-                    let path = self
-                        .environment
-                        .job_directory
-                        .join(format!("{token_hash}.json"));
+                    let directory = self.environment.job_directory.clone();
                     tokio::task::spawn_blocking(move || {
-                        if let Err(error) = replace_file(&path, Access::Secret, json.as_bytes()) {
-                            tracing::error!(%error, "cannot save a job's proof");
+                        if let Err(error) = save_job_proof(&directory, token_hash, &json) {
+                            tracing::error!(%token_hash, %error, "cannot save a job's proof");
                         }
                     });
                 }

@@ -71,13 +71,16 @@ impl KeyringLoader {
     pub fn load_update(&mut self, cause: ReloadCause, update: &ManifestUpdate) -> Result<Keyring> {
         let result = match (cause, &update.delivered) {
             (_, Some(_)) => self.load_edition(update),
-            (ReloadCause::Request, None) => self.reload_all_files(update),
-            (ReloadCause::ApprovalsChange, None) => {
-                self.reload_all_files(update).or_else(|error| {
-                    self.report_error(&error, "the manifest and the policy");
-                    self.join_valid_files(update.current.clone())
-                })
+            (ReloadCause::Request, None) => {
+                (self.read_policy()).and_then(|policy| self.reload_all_files(policy, update))
             }
+            // Only SIGHUP reads the policy. An enrollment also replaces the `manifest` file.
+            (ReloadCause::ApprovalsChange, None) => self
+                .reload_all_files(self.get_policy(), update)
+                .or_else(|error| {
+                    self.report_error(&error, "the manifest");
+                    self.join_valid_files(update.current.clone())
+                }),
             (ReloadCause::Retry, None) => self.retry_files(&update.current),
         };
         self.update_unsaved_edition_mark();
@@ -102,11 +105,14 @@ impl KeyringLoader {
         }
     }
 
-    fn reload_all_files(&mut self, update: &ManifestUpdate) -> Result<Keyring> {
-        let policy = match &self.config.source_path {
+    fn read_policy(&self) -> Result<Policy> {
+        Ok(match &self.config.source_path {
             Some(path) => Config::load(path)?.policy,
             None => self.get_policy(),
-        };
+        })
+    }
+
+    fn reload_all_files(&mut self, policy: Policy, update: &ManifestUpdate) -> Result<Keyring> {
         ensure!(
             load_signing_key(&self.config.key_file)? == self.operator_key,
             "key_file holds another operator key, which needs a restart"

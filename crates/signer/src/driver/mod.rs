@@ -10,6 +10,7 @@ mod file_watch;
 mod header_file;
 mod heap;
 mod history_responder;
+mod job_proofs;
 mod keyring_loader;
 mod policy_hook;
 mod priority;
@@ -33,7 +34,7 @@ use frostproof_node::{
     lock_data_directory, serve_metrics, wait_for_shutdown,
 };
 use frostproof_protocol::{Manifest, get_public_key, wire::MAX_FRAME_BYTES};
-use frostproof_provision::{EnrollmentFile, approvals::Decisions};
+use frostproof_provision::{EnrollmentFile, MinimumSerial, approvals::Decisions};
 use frostproof_transport::{ADDRESS_DIRECTORY_NAME, Identity, LinkOptions};
 use tokio::sync::{Notify, mpsc, watch};
 
@@ -85,6 +86,10 @@ async fn serve(
         KeyringLoader::load_at_start(config.clone(), metrics.reload_errors.clone())?;
     keyring.report_unapproved_groups(&decisions_path);
     let manifest = keyring.manifest.clone();
+    let minimum_serial = MinimumSerial::read(&config.data_dir);
+    if let Err(error) = minimum_serial.check_edition(&manifest) {
+        tracing::warn!(%error, "data_dir lacks the last edition; dialing no coordinator until it arrives");
+    }
     let operator_key = get_public_key(&keyring.operator_key);
     let storage = Storage::start(
         config.data_dir.clone(),
@@ -184,7 +189,7 @@ async fn serve(
         create_dialers(),
         create_dialers().with_interchangeable_targets(),
     ];
-    update_dialers(&mut dialers, &manifest);
+    update_dialers(&mut dialers, &manifest, minimum_serial);
 
     let apply_reloads = async {
         let mut loader = loader;
@@ -214,7 +219,7 @@ async fn serve(
             reload.finish(update.map(|keyring| {
                 let manifest = keyring.manifest.clone();
                 event_loop.apply_reload(keyring, loader.get_policy());
-                update_dialers(&mut dialers, &manifest);
+                update_dialers(&mut dialers, &manifest, minimum_serial);
                 manifest
             }));
             tokio::spawn(heap::trim_heap());
@@ -238,14 +243,20 @@ async fn serve(
     Ok(())
 }
 
-fn update_dialers([gateway_dialers, coordinator_dialers]: &mut [Dialers; 2], manifest: &Manifest) {
+/// P8: an edition below `minimum_serial` may list a revoked requester, so it gets no coordinator.
+fn update_dialers(
+    [gateway_dialers, coordinator_dialers]: &mut [Dialers; 2],
+    manifest: &Manifest,
+    minimum_serial: MinimumSerial,
+) {
+    let is_current = minimum_serial.check_edition(manifest).is_ok();
     let document = manifest.get_document();
     let gateways = document
         .gateways
         .iter()
         .map(|node| (node.key, &node.address));
     let coordinators = (document.coordinators.iter())
-        .filter(|node| !node.retired)
+        .filter(|node| is_current && !node.retired)
         .map(|node| (node.key, &node.address));
     gateway_dialers.set_targets(gateways);
     coordinator_dialers.set_targets(coordinators);

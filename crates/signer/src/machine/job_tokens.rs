@@ -28,6 +28,8 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_JOB_COUNT: usize = 256;
 /// For each peer, so that one that invents keys takes no other's slots, and cannot flood the leader.
 const MAX_WAITING_COUNT: usize = 128;
+/// A file takes whole blocks of the disk.
+const FILE_BLOCK_BYTES: usize = 4096;
 
 /// A job whose token an approved publisher's issuer has signed, and bound to the job's key.
 pub(super) struct VerifiedJob {
@@ -60,7 +62,7 @@ pub(super) struct JobTokens {
     /// No job of `verified` ends earlier.
     next_end_unix_ms: u64,
     waiting: BTreeMap<PublicKey, WaitingJob>,
-    unsaved_jobs: Vec<Arc<VerifiedJob>>,
+    unsaved_proofs: Vec<Output>,
     /// Limits the log of rejected tokens.
     next_warning_at: Duration,
 }
@@ -99,18 +101,19 @@ impl JobTokens {
         }
     }
 
-    /// The audit log names `job`, so its proof is kept.
-    pub fn record_use(&mut self, job: &Arc<VerifiedJob>) {
-        if !job.is_proof_saved.swap(true, Ordering::Relaxed) {
-            self.unsaved_jobs.push(job.clone());
+    /// The audit log names `job`, so its proof is kept. Returns the bytes that this adds to the disk.
+    pub fn record_use(&mut self, job: &VerifiedJob) -> u64 {
+        if job.is_proof_saved.swap(true, Ordering::Relaxed) {
+            return 0;
         }
+        let json = serde_json::to_string(&job.proof).expect("it has only string keys");
+        let (token_hash, byte_count) = (job.summary.token_hash, json.len());
+        (self.unsaved_proofs).push(Output::SaveJobProof { token_hash, json });
+        byte_count.next_multiple_of(FILE_BLOCK_BYTES) as u64
     }
 
     pub fn take_proofs(&mut self) -> impl Iterator<Item = Output> {
-        self.unsaved_jobs.drain(..).map(|job| Output::SaveJobProof {
-            token_hash: job.summary.token_hash,
-            json: serde_json::to_string(&job.proof).expect("it has only string keys"),
-        })
+        self.unsaved_proofs.drain(..)
     }
 
     fn retain_jobs(&mut self, is_retained: impl Fn(&VerifiedJob) -> bool) {

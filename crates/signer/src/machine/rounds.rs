@@ -229,7 +229,8 @@ impl Signer {
             headers: batch.rounds.iter().map(|round| round.header).collect(),
         };
         if let Some(job) = &statement.job {
-            self.job_tokens.record_use(job);
+            let byte_count = self.job_tokens.record_use(job);
+            (self.audit_quota).add_bytes(self.now.monotonic, batch.owner.coordinator, byte_count);
         }
         let key = (statement.get_key(), decline_reason);
         let (batch_number, byte_count) =

@@ -340,3 +340,16 @@ fn unreachable_issuer_is_a_transient_decline_and_a_withdrawn_key_ends_its_jobs()
     expect_share(&send_job_request(&mut harness, &new_key).unwrap());
     assert_eq!(send_job_request(&mut harness, &old_key), None);
 }
+
+/// A 64th of the free space holds the records of 20 jobs, but not the blocks of their proofs.
+#[test]
+fn proofs_count_against_the_audit_quota() {
+    let mut harness = start_with_publisher("");
+    harness.signer.set_free_disk_bytes(64 * 20 * 2500);
+    let replies = Vec::from_iter((1..=20).map(create_job_key).map(|job_key| {
+        send_token(&mut harness, &job_key, 0);
+        send_job_request(&mut harness, &job_key).unwrap()
+    }));
+    expect_share(&replies[5]);
+    assert_declined(&replies[19], DeclineReason::AuditLogUnavailable);
+}

@@ -1,8 +1,10 @@
 //! A signer's `manifest` can change between the whole manifest and its extract.
 
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, io::ErrorKind, net::TcpListener};
 
-use frostproof_protocol::{Hash, Manifest, ManifestDocument, SignerEntry};
+use frostproof_protocol::{
+    Hash, Manifest, ManifestDocument, SignerEntry, wire::RoundOutcome::Share,
+};
 use frostproof_provision::{Extractor, save_manifest};
 use rustix::process::Signal;
 
@@ -66,4 +68,29 @@ async fn starts_after_an_upgrade_without_the_groups_of_other_signers() {
     )
     .unwrap();
     start_and_stop(&mut cluster, &extract, "signer started").await;
+}
+
+/// Only the earlier edition lists the address of `listener`.
+#[tokio::test]
+async fn dials_no_coordinator_under_an_earlier_edition_than_it_has_run() {
+    let mut cluster = Cluster::create("");
+    let ([mut earlier, _], [later, _]) =
+        (create_documents(&cluster, 1), create_documents(&cluster, 2));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    earlier.coordinators[0].address = listener.local_addr().unwrap().to_string();
+    save_manifest(cluster.get_path("manifest.json"), &later).unwrap();
+    cluster.start_signer().await;
+    cluster.send_signal(Signal::KILL);
+    cluster.wait_for_exit().await;
+
+    fs::remove_file(cluster.get_path("data/loaded-edition.json")).unwrap();
+    save_manifest(cluster.get_path("manifest.json"), &earlier).unwrap();
+    cluster.spawn_signer();
+    cluster.announce_leader().await;
+    save_manifest(cluster.get_path("manifest.json"), &later).unwrap();
+    cluster.send_signal(Signal::HUP);
+    cluster.accept_pool().await;
+    assert!(matches!(cluster.request_share(0, "a").await, Share(_)));
+    assert_eq!(listener.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
 }

@@ -235,6 +235,17 @@ async fn applies_a_withdrawal_without_a_signal_even_if_another_file_is_invalid()
 }
 
 #[tokio::test]
+async fn change_of_the_approvals_keeps_the_policy_in_force() {
+    let mut cluster = Cluster::start("policy.default.name_patterns = ['a']").await;
+    cluster.write_config("");
+    let approvals = cluster.peers.create_approvals(0);
+    (approvals.save(&cluster.get_path("key.approvals.json"))).unwrap();
+    cluster.wait_for_log("reloaded").await;
+    let outcome = cluster.request_share(0, "b").await;
+    assert!(matches!(outcome, PolicyDecline(_)), "{outcome:?}");
+}
+
+#[tokio::test]
 async fn names_an_invalid_setting() {
     for (settings, expected) in [
         ("policy.default.name_pattern = []", "name_pattern"),
