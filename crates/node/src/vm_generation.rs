@@ -1,9 +1,19 @@
-//! Detects that this process was restored from a memory snapshot of its virtual machine.
+//! Detects that this process was restored from a memory snapshot, of itself or of its virtual machine.
 //!
 //! The copy shares nonces, round ids and TLS keys with the original, so it replaces its whole
 //! memory by executing itself again. The layout is that of Linux's `vmclock-abi.h`.
 
-use std::{convert::Infallible, fs::File, io, os::unix::fs::FileExt, path::Path, time::UNIX_EPOCH};
+use std::{
+    convert::Infallible,
+    fs::File,
+    io,
+    os::{
+        fd::OwnedFd,
+        unix::fs::{FileExt, MetadataExt},
+    },
+    path::Path,
+    time::UNIX_EPOCH,
+};
 
 use rand::{
     Rng, SeedableRng, TryCryptoRng, TryRng,
@@ -19,9 +29,44 @@ const FLAGS_OFFSET: usize = 24;
 const COUNTER_OFFSET: usize = 104;
 const FLAG_COUNTER_PRESENT: u64 = 1 << 8;
 
-/// The hypervisor's VM generation counter.
+/// A kernel object that is no part of the process's memory. The restore of a process checkpoint
+/// creates the pipe again, and no system call sets a pipe's inode number or change time.
+#[derive(Debug)]
+struct ProcessMarker {
+    reader: File,
+    /// A checkpoint tool takes a pipe with only one end for a connection to another process.
+    _writer: io::PipeWriter,
+    identity: PipeIdentity,
+}
+
+/// The inode number, and the change time in seconds and nanoseconds. Numbers repeat after a reboot.
+type PipeIdentity = (u64, i64, i64);
+
+impl ProcessMarker {
+    fn create() -> io::Result<Self> {
+        let (reader, writer) = io::pipe()?;
+        let reader = File::from(OwnedFd::from(reader));
+        Ok(Self {
+            identity: read_identity(&reader)?,
+            reader,
+            _writer: writer,
+        })
+    }
+
+    fn is_original(&self) -> bool {
+        read_identity(&self.reader).is_ok_and(|identity| identity == self.identity)
+    }
+}
+
+fn read_identity(pipe: &File) -> io::Result<PipeIdentity> {
+    let metadata = pipe.metadata()?;
+    Ok((metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
+}
+
+/// The hypervisor's VM generation counter, and the kernel's identity of this process.
 #[derive(Debug)]
 pub struct VmGeneration {
+    marker: ProcessMarker,
     /// The device and its counter at the start. `None` if the machine has no counter.
     source: Option<(File, u64)>,
 }
@@ -47,12 +92,17 @@ impl VmGeneration {
                 None
             }
         };
-        Ok(Self { source })
+        let marker = ProcessMarker::create()?;
+        Ok(Self { marker, source })
     }
 
-    /// Returns only if the counter is unchanged. Call it between computing a message and sending
+    /// Returns only if no restore is detected. Call it between computing a message and sending
     /// it: after a snapshot that is taken later than the call, all copies send the same message.
     pub fn restart_if_changed(&self) {
+        if !self.marker.is_original() {
+            tracing::warn!("restored from a process checkpoint; restarting");
+            restart_process();
+        }
         let Some((file, initial_counter)) = &self.source else {
             return;
         };

@@ -1,6 +1,6 @@
 //! A memory snapshot that is restored at the last moment, or after an upgrade of the program's file.
 
-use std::{env, fs, path::PathBuf};
+use std::{env, fs, io, os::fd::AsRawFd, path::PathBuf};
 
 use frostproof_protocol::wire::{RoundOutcome::Share, SignerToCoordinator};
 use frostproof_signer::{
@@ -12,8 +12,32 @@ use crate::cluster::Cluster;
 
 const CONFIG_VARIABLE: &str = "FROSTPROOF_TEST_SIGNER_CONFIG";
 
-/// Changes the counter in this device after a reply is computed, and before it is sent.
-struct RestoreBeforeReply(PathBuf);
+/// Imitates a restore after a reply is computed, and before it is sent.
+enum RestoreBeforeReply {
+    /// Changes the counter in this device.
+    VirtualMachine(PathBuf),
+    Process,
+}
+
+/// As the restore of a process checkpoint does, creates each pipe again of which the process has both ends.
+fn recreate_pipes() {
+    let entries = fs::read_dir("/proc/self/fd").unwrap().flatten();
+    let mut pipe_ends = Vec::from_iter(entries.filter_map(|entry| {
+        let target = fs::read_link(entry.path()).ok()?;
+        let descriptor: i32 = entry.file_name().to_str()?.parse().ok()?;
+        (target.to_str()?.starts_with("pipe:")).then_some((target, descriptor))
+    }));
+    pipe_ends.sort();
+    for pair in pipe_ends.windows(2).filter(|pair| pair[0].0 == pair[1].0) {
+        let (reader, writer) = io::pipe().unwrap();
+        for (source, (_, target)) in [reader.as_raw_fd(), writer.as_raw_fd()].iter().zip(pair) {
+            // SAFETY: both descriptors are open, and `target` stays open.
+            #[allow(unsafe_code)]
+            let result = unsafe { libc::dup3(*source, *target, libc::O_CLOEXEC) };
+            assert_eq!(result, *target);
+        }
+    }
+}
 
 impl Hooks<Signer> for RestoreBeforeReply {
     fn intercept_output(
@@ -28,7 +52,10 @@ impl Hooks<Signer> for RestoreBeforeReply {
             ..
         } = output
         {
-            write_vm_generation(&self.0, 2);
+            match self {
+                Self::VirtualMachine(device) => write_vm_generation(device, 2),
+                Self::Process => recreate_pipes(),
+            }
         }
         actions.outputs.push_back(output);
     }
@@ -40,19 +67,31 @@ fn create_cluster() -> Cluster {
     cluster
 }
 
-/// Runs itself as the signer's process, since only a caller of `run` can supply hooks.
 #[test]
 fn withholds_a_share_that_was_computed_just_before_a_restore() {
+    assert_share_is_withheld("computed_just_before_a_restore", create_cluster);
+}
+
+#[test]
+fn restored_process_withholds_its_share_without_a_vm_generation_counter() {
+    assert_share_is_withheld("restored_process_withholds", || Cluster::create(""));
+}
+
+/// Runs the test `test_name` as the signer's process, since only a caller of `run` can supply hooks.
+fn assert_share_is_withheld(test_name: &str, create_cluster: fn() -> Cluster) {
     if let Some(path) = env::var_os(CONFIG_VARIABLE) {
         let config = Config::load(path).unwrap();
-        let hooks = RestoreBeforeReply(config.vmclock_device.clone().unwrap());
+        let hooks = (config.vmclock_device.clone()).map_or(
+            RestoreBeforeReply::Process,
+            RestoreBeforeReply::VirtualMachine,
+        );
         return frostproof_signer::run(config, hooks).unwrap();
     }
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let mut cluster = create_cluster();
         cluster.spawn_command(
             Command::new(env::current_exe().unwrap())
-                .args(["--nocapture", "computed_just_before_a_restore"])
+                .args(["--nocapture", test_name])
                 .env(CONFIG_VARIABLE, cluster.get_path("signer.toml")),
         );
         cluster.announce_leader().await;
