@@ -2,13 +2,13 @@
 
 use std::{path::PathBuf, process::ExitCode};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use frostproof_protocol::{Hash, Name, RequestId, Signed, wire::HistoryQuery};
 use frostproof_provision::{approvals::Approvals, load_signing_key, read_node_manifest};
 use frostproof_signer::Config;
 use frostproof_signer::audit::{
-    self, AUDIT_DIRECTORY, Entry, Event, LogSummary, StatementSummary, TornTail, read_log,
+    self, AUDIT_DIRECTORY, Entry, Event, LogSummary, LostEnd, StatementSummary, TornTail, read_log,
 };
 use jiff::Timestamp;
 
@@ -20,7 +20,7 @@ pub enum Command {
     Verify {
         #[command(flatten)]
         log: LogOptions,
-        /// Fail unless the chain contains this hash, which an earlier run printed
+        /// Fail unless the chain contains this hash, which an earlier run printed; accepts the losses before it
         #[arg(long, value_name = "HASH")]
         expect_hash: Option<Hash>,
     },
@@ -166,15 +166,34 @@ impl From<Filter> for audit::Filter {
 }
 
 fn verify_log(log: &LogOptions, expected_hash: Option<Hash>) -> Result<()> {
-    let mut has_expected_hash = false;
+    // Each loss that the signer has recorded starts a segment.
+    let (mut previous_hash, mut loss_count, mut accepted_loss_count) = (None, 0, None);
     let summary = read_log(&log.data_dir.join(AUDIT_DIRECTORY), |entry| {
-        has_expected_hash |= Some(entry.hash) == expected_hash;
+        if let Event::Segment {
+            surviving_hash: Some(hash),
+            ..
+        } = entry.record.event
+        {
+            loss_count += usize::from(previous_hash == Some(hash));
+        }
+        if Some(entry.hash) == expected_hash {
+            accepted_loss_count = Some(loss_count);
+        }
+        previous_hash = Some(entry.hash);
     })?;
     if let Some(hash) = expected_hash {
         ensure!(
-            has_expected_hash || summary.continues_from == expected_hash,
+            accepted_loss_count.is_some() || summary.continues_from == expected_hash,
             "the chain does not contain the hash {hash}: the log was truncated or replaced"
         );
+    }
+    match summary.lost_ends[accepted_loss_count.unwrap_or(0)..].last() {
+        Some(end) if end.surviving_hash == summary.head_hash => bail!("{end}"),
+        Some(end) => bail!(
+            "{end}; the rest of the chain is intact, and --expect-hash {} accepts this loss",
+            summary.head_hash
+        ),
+        None => {}
     }
     log.output
         .print_result(&summary, || format_summary(&summary))
@@ -188,6 +207,7 @@ fn format_summary(summary: &LogSummary) -> String {
     text + &format_notes(
         summary.continues_from,
         &summary.torn_tails,
+        &summary.lost_ends,
         &summary.conflicting_paths,
     )
 }
@@ -195,6 +215,7 @@ fn format_summary(summary: &LogSummary) -> String {
 fn format_notes(
     continues_from: Option<Hash>,
     torn_tails: &[TornTail],
+    lost_ends: &[LostEnd],
     conflicting_paths: &[PathBuf],
 ) -> String {
     let mut text = String::new();
@@ -207,6 +228,9 @@ fn format_notes(
             tail.path.display(),
             tail.byte_count
         );
+    }
+    for end in lost_ends {
+        text += &format!("note: {end}\n");
     }
     for path in conflicting_paths {
         text += &format!(
@@ -235,6 +259,7 @@ fn search_log(
         format_notes(
             result.continues_from,
             &result.torn_tails,
+            &result.lost_ends,
             &result.conflicting_paths
         )
     );

@@ -171,3 +171,37 @@ fn name_search_includes_the_records_whose_names_are_incomplete() {
         "incomplete list of 17",
     );
 }
+
+#[test]
+fn verify_fails_after_a_lost_end_until_a_later_hash_accepts_it() {
+    let mut harness = Harness::start_with(|_| ());
+    let data_dir = (harness.cluster.get_node("signer-0").unwrap().data_dir).clone();
+    let directory = data_dir.join("audit");
+    harness.supervisor.kill_node("signer-0").unwrap();
+    let summary: Value =
+        serde_json::from_str(&run_audit(&data_dir, "verify --json").unwrap()).unwrap();
+    let earlier_hash = summary["head_hash"].as_str().unwrap();
+
+    // A torn write makes the next start begin segment 2, which is then lost.
+    let path = directory.join("00000001.jsonl");
+    let text = fs::read_to_string(&path).unwrap();
+    let torn_text = format!("{}\n{{{}", text.trim_end(), " ".repeat(1024));
+    fs::write(&path, torn_text).unwrap();
+    harness.supervisor.restart_node("signer-0").unwrap();
+    wait_until(|| !path.exists());
+    harness.supervisor.kill_node("signer-0").unwrap();
+    fs::remove_file(directory.join("00000002.jsonl")).unwrap();
+    let error = run_audit(&data_dir, "verify").unwrap_err();
+    assert_contains(&error, "records are missing after");
+
+    harness.supervisor.restart_node("signer-0").unwrap();
+    wait_until(|| directory.join("00000004.jsonl").exists());
+    let error = run_audit(&data_dir, &format!("verify --expect-hash {earlier_hash}")).unwrap_err();
+    let (_, advice) = error.split_once("--expect-hash ").unwrap();
+    let output = run_audit(
+        &data_dir,
+        &format!("verify --expect-hash {}", &advice[..64]),
+    )
+    .unwrap();
+    assert_contains(&output, "note: records are missing after");
+}

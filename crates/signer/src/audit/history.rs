@@ -10,6 +10,7 @@ use itertools::Itertools;
 
 use super::{
     AuditError, Event, Record,
+    head::LogHead,
     index::{Index, Query},
     keys::Key,
     reader::{list_live_segments, read_segment},
@@ -24,6 +25,7 @@ const RECORD_COUNT_BITS: u32 = 24;
 /// Fails if a record may be missing, since the list would then claim more than the signer knows.
 /// Records have only the group's id, so the caller checks `query.descriptor_hash`.
 pub fn read_history_page(directory: &Path, query: HistoryQuery) -> Result<HistoryPage, AuditError> {
+    let recorded_head = LogHead::read(directory);
     let segments = list_live_segments(directory)?;
     let start_index = query.cursor >> RECORD_COUNT_BITS;
     if query.cursor != 0 && !segments.contains_key(&start_index) {
@@ -67,6 +69,11 @@ pub fn read_history_page(directory: &Path, query: HistoryQuery) -> Result<Histor
             cursor += 1;
         })?;
         previous_hash.map_or(Ok(()), |hash| segment.check_predecessor(hash))?;
+        if segments.keys().next_back() == Some(&index)
+            && let Some(lost_end) = segment.find_lost_end(index, recorded_head)
+        {
+            return Err(AuditError::LostEnd(lost_end));
+        }
         (previous_hash, read_count) = (Some(segment.head_hash), read_count + 1);
         if size_bytes >= HISTORY_PAGE_BYTES {
             next_cursor = Some(end_cursor);

@@ -4,6 +4,9 @@ mod archive;
 #[cfg(test)]
 pub(crate) mod archive_tests;
 mod duplicates;
+mod head;
+#[cfg(test)]
+mod head_tests;
 mod history;
 mod index;
 mod index_file;
@@ -18,6 +21,8 @@ mod tests;
 mod writer;
 
 pub(crate) use archive::archive_segments;
+pub(crate) use head::HeadFile;
+pub use head::LostEnd;
 pub use history::read_history_page;
 pub(crate) use reader::read_last_headers;
 pub use reader::{AuditError, Entry, LogSummary, TornTail, read_log};

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     AUDIT_LOG_VERSION, Record,
     duplicates::{list_conflicting_files, select_file},
+    head::{LogHead, LostEnd},
     segment::{
         INITIAL_HASH, SegmentScanner, Tail, get_archive_path, get_segment_path, list_segments,
         open_segment_file,
@@ -47,6 +48,8 @@ pub enum AuditError {
         expected: Hash,
         actual: Hash,
     },
+    #[error("{0}")]
+    LostEnd(LostEnd),
 }
 
 /// A record whose position in the chain is verified.
@@ -73,12 +76,15 @@ pub struct LogSummary {
     pub torn_tails: Vec<TornTail>,
     /// Other versions of segments. They are not read, and may hold records that the chain lacks.
     pub conflicting_paths: Vec<PathBuf>,
+    /// Oldest first. The chain is complete only without any.
+    pub lost_ends: Vec<LostEnd>,
 }
 
 /// What [`read_segment`] learns beside the entries.
 pub(super) struct SegmentSummary {
     pub path: PathBuf,
     pub previous_hash: Hash,
+    surviving_hash: Option<Hash>,
     pub head_hash: Hash,
     pub record_count: usize,
     pub torn_tail: Option<TornTail>,
@@ -95,10 +101,33 @@ impl SegmentSummary {
             }),
         }
     }
+
+    /// Like [`Self::check_predecessor`], but returns a gap that the signer has recorded in `successor`.
+    pub fn check_successor(&self, successor: &Self) -> Result<Option<LostEnd>, AuditError> {
+        match successor.surviving_hash == Some(self.head_hash) {
+            true => Ok(Some(self.create_lost_end(successor.previous_hash))),
+            false => successor.check_predecessor(self.head_hash).map(|()| None),
+        }
+    }
+
+    /// This segment is the last one, and has `index`.
+    pub fn find_lost_end(&self, index: u64, recorded_head: Option<LogHead>) -> Option<LostEnd> {
+        let head = recorded_head.filter(|head| head.is_after(index, self.record_count))?;
+        Some(self.create_lost_end(head.hash))
+    }
+
+    fn create_lost_end(&self, lost_hash: Hash) -> LostEnd {
+        LostEnd {
+            path: self.path.clone(),
+            surviving_hash: self.head_hash,
+            lost_hash,
+        }
+    }
 }
 
 /// Passes each entry of the log in `directory` to `visit`, and stops at the first inconsistency.
 pub fn read_log(directory: &Path, mut visit: impl FnMut(Entry)) -> Result<LogSummary, AuditError> {
+    let recorded_head = LogHead::read(directory);
     let segments = list_live_segments(directory)?;
     let mut summary = LogSummary {
         segment_count: 0,
@@ -107,19 +136,24 @@ pub fn read_log(directory: &Path, mut visit: impl FnMut(Entry)) -> Result<LogSum
         head_hash: INITIAL_HASH,
         torn_tails: Vec::new(),
         conflicting_paths: find_conflicting_paths(directory, &segments)?,
+        lost_ends: Vec::new(),
     };
+    let mut previous: Option<(u64, SegmentSummary)> = None;
     for index in segments.into_keys() {
-        let segment = read_segment(directory, index, &mut visit)?;
-        if summary.segment_count > 0 {
-            segment.check_predecessor(summary.head_hash)?;
+        let mut segment = read_segment(directory, index, &mut visit)?;
+        if let Some((_, predecessor)) = &previous {
+            (summary.lost_ends).extend(predecessor.check_successor(&segment)?);
         } else if segment.previous_hash != INITIAL_HASH {
             summary.continues_from = Some(segment.previous_hash);
         }
         summary.segment_count += 1;
         summary.record_count += segment.record_count;
         summary.head_hash = segment.head_hash;
-        summary.torn_tails.extend(segment.torn_tail);
+        summary.torn_tails.extend(segment.torn_tail.take());
+        previous = Some((index, segment));
     }
+    let lost_end = previous.and_then(|(index, last)| last.find_lost_end(index, recorded_head));
+    summary.lost_ends.extend(lost_end);
     Ok(summary)
 }
 
@@ -197,7 +231,7 @@ fn scan_segment(
         cause,
     };
     let mut scanner = SegmentScanner::new(reader);
-    let mut previous_hash = INITIAL_HASH;
+    let (mut previous_hash, mut surviving_hash) = (INITIAL_HASH, None);
     while let Some(json) = scanner.read_record().map_err(create_read_error)? {
         let record = serde_json::from_str(json);
         if let Some(header) = scanner.header.take() {
@@ -205,7 +239,7 @@ fn scan_segment(
                 let version = header.version;
                 return Err(AuditError::Version { path, version });
             }
-            previous_hash = header.previous_hash;
+            (previous_hash, surviving_hash) = (header.previous_hash, header.surviving_hash);
         }
         let (hash, line) = (scanner.head_hash, scanner.line_count);
         match record {
@@ -237,6 +271,7 @@ fn scan_segment(
     Ok(SegmentSummary {
         path,
         previous_hash,
+        surviving_hash,
         head_hash: scanner.head_hash,
         record_count: scanner.line_count,
         torn_tail,

@@ -28,6 +28,9 @@ pub enum Event {
         version: u32,
         operator_key: PublicKey,
         previous_hash: Hash,
+        /// Set if the log had lost the records up to `previous_hash`: the hash at which it then ended.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        surviving_hash: Option<Hash>,
     },
     /// The signer approved a share. A crash may have kept it from leaving, or the round may have failed.
     Signed {

@@ -10,6 +10,7 @@ use frostproof_protocol::{Hash, Name, RequestId};
 
 use super::{
     AuditError, Entry, Event, Record, TornTail,
+    head::{LogHead, LostEnd},
     index::{INDEX_DIRECTORY, Index, Query},
     keys::Key,
     reader::{SegmentSummary, find_conflicting_paths, list_live_segments, read_segment},
@@ -43,6 +44,8 @@ pub struct SearchResult {
     pub torn_tails: Vec<TornTail>,
     /// As in [`super::LogSummary`].
     pub conflicting_paths: Vec<PathBuf>,
+    /// Those among the segments that the search reached, oldest first.
+    pub lost_ends: Vec<LostEnd>,
     /// Their segments were read instead.
     pub damaged_index_paths: Vec<PathBuf>,
 }
@@ -138,6 +141,7 @@ pub fn search_log(
     limit: usize,
     is_full_scan: bool,
 ) -> Result<SearchResult, AuditError> {
+    let recorded_head = LogHead::read(directory);
     let segments = list_live_segments(directory)?;
     let mut result = SearchResult {
         conflicting_paths: find_conflicting_paths(directory, &segments)?,
@@ -176,9 +180,13 @@ pub fn search_log(
                 result.omitted_count += 1;
             }
         })?;
-        if let Some(successor) = &successor {
-            successor.check_predecessor(segment.head_hash)?;
-        }
+        let lost_end = match &successor {
+            Some(successor) => segment.check_successor(successor)?,
+            // The last segment is always read, and read first.
+            None if result.read_segment_count == 0 => segment.find_lost_end(index, recorded_head),
+            None => None,
+        };
+        result.lost_ends.splice(..0, lost_end);
         (matches.into_iter().rev()).for_each(|entry| result.entries.push_front(entry));
         result.read_segment_count += 1;
         result.torn_tails.splice(..0, segment.torn_tail.take());

@@ -145,6 +145,8 @@ fn is_torn_over_padding(line: &[u8], offset: usize) -> bool {
 pub(super) struct SegmentHeader {
     pub version: u32,
     pub previous_hash: Hash,
+    #[serde(default)]
+    pub surviving_hash: Option<Hash>,
 }
 
 /// What follows the last line whose hash verifies.

@@ -27,6 +27,7 @@ fn encode_segment_header(version: u32, previous_hash: Hash) -> Vec<u8> {
         version,
         operator_key: PublicKey([1; 32]),
         previous_hash,
+        surviving_hash: None,
     };
     let mut bytes = Vec::new();
     segment::encode_line(&previous_hash, &Record { unix_ms: 0, event }, 0, &mut bytes);
@@ -258,7 +259,7 @@ fn continues_an_unpadded_segment_of_an_earlier_release() {
     assert_eq!((counts, summary.segment_count), (vec![0, 1, 2], 1));
 }
 
-/// Applies `damage`, which the log cannot show by itself: only a head hash that was kept elsewhere does.
+/// Applies `damage`, which the log cannot show by itself: only a head that was kept elsewhere does.
 #[track_caller]
 fn assert_only_head_hash_shows(
     directory: &TempDir,

@@ -20,6 +20,7 @@ use super::{
     AUDIT_LOG_VERSION, Event, Record,
     archive::remove_temporary_files,
     duplicates::resolve_duplicate,
+    head::LogHead,
     segment::{
         INITIAL_HASH, PADDING, SegmentScanner, Tail, encode_line, get_archive_path,
         get_segment_path, list_segments, open_segment_file,
@@ -50,26 +51,51 @@ pub(crate) struct LogWriter {
     is_sealed: bool,
 }
 
+struct SegmentStart {
+    index: u64,
+    previous_hash: Hash,
+    surviving_hash: Option<Hash>,
+}
+
+impl SegmentStart {
+    fn after(segment_index: u64, head_hash: Hash) -> Self {
+        Self {
+            index: segment_index + 1,
+            previous_hash: head_hash,
+            surviving_hash: None,
+        }
+    }
+}
+
 impl LogWriter {
     /// Continues the last segment. A segment with a damaged tail is never changed: the chain
     /// continues from its last verified line in a new segment.
     pub fn open(directory: &Path, operator_key: PublicKey, unix_ms: u64) -> io::Result<Self> {
         create_directory(directory)?;
         remove_temporary_files(directory)?;
+        let recorded_head = LogHead::read(directory);
+        // Returns the start of the segment that follows the log's last verified line.
+        let plan_segment = |segment_index: u64, line_count, hash| match recorded_head {
+            Some(head) if head.is_after(segment_index, line_count) => {
+                tracing::error!(directory = %directory.display(), surviving_hash = %hash, lost_hash = %head.hash, "the audit log has lost its end; recording that in a new segment");
+                SegmentStart {
+                    // The gap in the numbers makes each reader compare the hashes on both sides.
+                    index: head.segment_index + 2,
+                    previous_hash: head.hash,
+                    surviving_hash: Some(hash),
+                }
+            }
+            _ => SegmentStart::after(segment_index, hash),
+        };
+        let create_segment = |start| Self::create_segment(directory, operator_key, start, unix_ms);
         let Some((segment_index, _)) = list_segments(directory)?.pop_last() else {
-            return Self::create_segment(directory, operator_key, 1, INITIAL_HASH, unix_ms);
+            return create_segment(plan_segment(0, 0, INITIAL_HASH));
         };
         if resolve_duplicate(directory, segment_index)? {
             let path = get_archive_path(directory, segment_index);
             tracing::error!(path = %path.display(), "the audit segment after this one was removed; starting a new segment");
-            let head_hash = read_head_hash(&path)?;
-            return Self::create_segment(
-                directory,
-                operator_key,
-                segment_index + 1,
-                head_hash,
-                unix_ms,
-            );
+            let (line_count, head_hash) = read_last_line(&path)?;
+            return create_segment(plan_segment(segment_index, line_count, head_hash));
         }
         let path = get_segment_path(directory, segment_index);
         let file = File::options().read(true).write(true).open(&path)?;
@@ -87,7 +113,9 @@ impl LogWriter {
         }
         // After a failed sync, clean pages can hold records that the disk lacks.
         rewrite_range(&file, last_write_offset..written_bytes)?;
+        let next_segment = plan_segment(segment_index, line_count, head_hash);
         match tail {
+            Tail::Padding if next_segment.surviving_hash.is_some() => {}
             Tail::Padding => {
                 let length = file.metadata()?.len();
                 let (file, cursor) = SegmentFile::new(file, written_bytes)?;
@@ -113,13 +141,7 @@ impl LogWriter {
                 tracing::error!(path = %path.display(), "the audit log was modified; starting a new segment");
             }
         }
-        Self::create_segment(
-            directory,
-            operator_key,
-            segment_index + 1,
-            head_hash,
-            unix_ms,
-        )
+        create_segment(next_segment)
     }
 
     /// Writes and syncs `records`. After an error, call it again with at least the same records:
@@ -147,6 +169,15 @@ impl LogWriter {
         (self.head_hash, self.cursor) = (head_hash, cursor);
         self.line_count += records.len();
         Ok(())
+    }
+
+    /// Returns the end of the last synced record.
+    pub fn get_head(&self) -> LogHead {
+        LogHead {
+            segment_index: self.segment_index,
+            line_count: self.line_count as u64,
+            hash: self.head_hash,
+        }
     }
 
     /// Earlier segments never change.
@@ -194,22 +225,23 @@ impl LogWriter {
 
     pub(super) fn start_next_segment(&mut self, unix_ms: u64) -> io::Result<()> {
         self.is_sealed = true;
-        let (directory, index) = (&self.directory, self.segment_index + 1);
-        *self = Self::create_segment(directory, self.operator_key, index, self.head_hash, unix_ms)?;
+        let start = SegmentStart::after(self.segment_index, self.head_hash);
+        *self = Self::create_segment(&self.directory, self.operator_key, start, unix_ms)?;
         Ok(())
     }
 
     fn create_segment(
         directory: &Path,
         operator_key: PublicKey,
-        segment_index: u64,
-        previous_hash: Hash,
+        start: SegmentStart,
         unix_ms: u64,
     ) -> io::Result<Self> {
+        let (segment_index, previous_hash) = (start.index, start.previous_hash);
         let event = Event::Segment {
             version: AUDIT_LOG_VERSION,
             operator_key,
             previous_hash,
+            surviving_hash: start.surviving_hash,
         };
         let mut bytes = Vec::new();
         let head_hash = encode_line(&previous_hash, &Record { unix_ms, event }, 0, &mut bytes);
@@ -233,14 +265,14 @@ impl LogWriter {
     }
 }
 
-/// Returns the hash of the last verified line, even of an archive that is damaged.
-fn read_head_hash(path: &Path) -> io::Result<Hash> {
+/// Returns the number and the hash of the last verified line, even of an archive that is damaged.
+fn read_last_line(path: &Path) -> io::Result<(usize, Hash)> {
     let mut scanner = SegmentScanner::new(open_segment_file(path)?);
     loop {
         match scanner.read_record() {
             Ok(Some(_)) => {}
             Err(error) if error.raw_os_error().is_some() => return Err(error),
-            Ok(None) | Err(_) => return Ok(scanner.head_hash),
+            Ok(None) | Err(_) => return Ok((scanner.line_count, scanner.head_hash)),
         }
     }
 }

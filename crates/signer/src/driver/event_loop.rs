@@ -117,7 +117,8 @@ impl EventLoop {
         self.update_state(|state, now| update(&mut state.signer, now));
     }
 
-    pub fn apply_reload(&self, keyring: Keyring, policy: Policy) {
+    /// `policy` is set if it was read again, which may also have changed the hook's program.
+    pub fn apply_reload(&self, keyring: Keyring, policy: Option<Policy>) {
         self.update_state(|state, now| {
             state.environment.manifest = keyring.manifest.clone();
             // The operator approves a new group just before its first request arrives.
@@ -126,10 +127,14 @@ impl EventLoop {
                 .environment
                 .approvals_watch
                 .set_change_expected_at(expected_at);
-            state.environment.hook_runner = policy.hook.clone().map(HookRunner::new);
-            // The state machine queries the new hook for the rounds that were waiting.
+            if let Some(policy) = policy {
+                state.environment.hook_runner = policy.hook.clone().map(HookRunner::new);
+                state.signer.handle_reload(now, keyring, policy);
+            } else if state.signer.handle_keyring(now, keyring) {
+                return;
+            }
+            // The state machine queries the hook again for the rounds that were waiting.
             state.hook_queries = JoinSet::new();
-            state.signer.handle_reload(now, keyring, policy);
         });
     }
 

@@ -193,7 +193,7 @@ impl KeyringLoader {
         Ok(keyring)
     }
 
-    /// Fails if nothing has changed, since a reload interrupts the policy hook's processes.
+    /// Fails if nothing has changed, since a reload verifies the waiting rounds again.
     fn retry_files(&mut self, current: &Arc<Manifest>) -> Result<Keyring> {
         let (shares, approvals) = (self.list_verified_shares(), self.approvals.clone());
         let keyring = match self.unsaved_edition.clone() {

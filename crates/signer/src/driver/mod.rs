@@ -216,9 +216,11 @@ async fn serve(
             };
             metrics.reload_errors.inc_by(update.is_err().into());
             reloads.set_memory_only(loader.is_memory_only);
+            let is_signal =
+                matches!(cause, ReloadCause::Request) && reload.update.delivered.is_none();
             reload.finish(update.map(|keyring| {
                 let manifest = keyring.manifest.clone();
-                event_loop.apply_reload(keyring, loader.get_policy());
+                event_loop.apply_reload(keyring, is_signal.then(|| loader.get_policy()));
                 update_dialers(&mut dialers, &manifest, minimum_serial);
                 manifest
             }));

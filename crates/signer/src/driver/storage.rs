@@ -24,7 +24,7 @@ use super::{
     header_file::HeaderFile,
     standby::{BlockingCall, TAKEOVER_DELAY},
 };
-use crate::audit::{AUDIT_DIRECTORY, LogWriter, Record, read_last_headers};
+use crate::audit::{AUDIT_DIRECTORY, HeadFile, LogWriter, Record, read_last_headers};
 
 const EVIDENCE_DIRECTORY: &str = "evidence";
 /// The log counts as blocked while a write has been outstanding for this long.
@@ -126,6 +126,7 @@ impl Storage {
         let shared = Arc::new(Shared {
             files: Mutex::new(Files {
                 archiver: Archiver::new(data_dir.join(AUDIT_DIRECTORY)),
+                head_file: HeadFile::new(&data_dir.join(AUDIT_DIRECTORY)),
                 data_dir,
                 operator_key,
                 writer: None,
@@ -232,6 +233,7 @@ struct Files {
     data_dir: PathBuf,
     operator_key: PublicKey,
     writer: Option<LogWriter>,
+    head_file: HeadFile,
     header_file: Option<HeaderFile>,
     archiver: Archiver,
     next_disk_check_at: Instant,
@@ -394,6 +396,7 @@ impl Shared {
                     Ok(())
                 },
             )?;
+            files.head_file.write_head(writer.get_head());
             let mut state = self.lock_state();
             state.synced_batch_number = files.batch.number;
             state.is_disk_fast = started_at.elapsed() < TAKEOVER_DELAY;
@@ -408,6 +411,7 @@ impl Shared {
             header_file.sync_headers()?;
         }
         writer.reserve_space(get_unix_ms())?;
+        files.head_file.write_head(writer.get_head());
         (files.archiver).archive_segments_before(writer.get_segment_index());
         while let Some((file_name, json)) = files.batch.evidence_files.last() {
             save_evidence_file(&files.data_dir.join(EVIDENCE_DIRECTORY), file_name, json)?;

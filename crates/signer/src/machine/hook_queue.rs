@@ -180,16 +180,18 @@ impl HookQueue {
         }
     }
 
-    /// Forgets all verdicts and queries, and returns the batches that were waiting.
+    /// Returns the batches that were waiting. The queries run on, and a batch that returns joins its own.
     pub fn take_batches(&mut self) -> Vec<RoundBatch> {
-        self.allowed.clear();
-        let running = mem::take(&mut self.running).into_values();
+        let running = (self.running.values_mut()).flat_map(|query| mem::take(&mut query.batches));
         let queued =
             iter::from_fn(|| self.queue.pop_item(|_, _| true)).map(|(_, (_, batch))| batch);
-        running
-            .flat_map(|query| query.batches)
-            .chain(queued)
-            .collect()
+        running.chain(queued).collect()
+    }
+
+    /// Forgets all verdicts and queries. Call [`Self::take_batches`] first.
+    pub fn forget_verdicts(&mut self) {
+        self.allowed.clear();
+        self.running.clear();
     }
 }
 

@@ -324,8 +324,30 @@ impl Signer {
         &self.keyring
     }
 
-    /// Replaces the manifest, the shares and the policy. The caller checks the manifest update.
+    /// Replaces the manifest, the shares and the policy, and forgets the hook's verdicts and queries.
+    /// The caller checks the manifest update.
     pub fn handle_reload(&mut self, now: Time, keyring: Keyring, policy: Policy) {
+        self.replace_keyring(now, keyring, policy);
+        self.forget_verdicts();
+    }
+
+    /// Like [`Self::handle_reload`], with the policy in force. Returns whether the hook's verdicts
+    /// and queries are kept: another rule of a publisher can give a job another `requester`.
+    pub fn handle_keyring(&mut self, now: Time, keyring: Keyring) -> bool {
+        let has_same_publishers = keyring.publishers == self.keyring.publishers;
+        self.replace_keyring(now, keyring, self.policy.clone());
+        if !has_same_publishers {
+            self.forget_verdicts();
+        }
+        has_same_publishers
+    }
+
+    fn forget_verdicts(&mut self) {
+        self.hook_queue.forget_verdicts();
+        self.recent_declines = RecentDeclines::new();
+    }
+
+    fn replace_keyring(&mut self, now: Time, keyring: Keyring, policy: Policy) {
         self.advance_time(now);
         // These were approved under the previous keyring, which has their key shares.
         self.sign_approved_rounds();
@@ -415,7 +437,6 @@ impl Signer {
                 self.keyring.coordinators.keys().copied().collect(),
             );
         }
-        self.recent_declines = RecentDeclines::new();
         self.policy = policy;
     }
 

@@ -354,6 +354,33 @@ fn reload_applies_new_policy_to_waiting_and_approved_statements() {
 }
 
 #[test]
+fn hook_query_and_verdict_outlast_an_edition_but_not_a_withdrawn_approval() {
+    let mut harness = start_with_policy(HOOK_POLICY);
+    let load_edition = |harness: &mut Harness| {
+        (harness.signer).handle_keyring(harness.now, harness.peers.create_keyring(0));
+        harness.run_until_idle();
+        assert_eq!(harness.hook_queries.len(), 0);
+    };
+    let [allowed, withdrawn] = ["a", "b"].map(|name| start_hook_query(&mut harness, name).1);
+    load_edition(&mut harness);
+    expect_share(&finish_hook_query(&mut harness, allowed, PolicyVerdict::Allow).unwrap());
+    load_edition(&mut harness);
+    expect_share(&request_share(&mut harness, 0, "a"));
+
+    let deployment = &harness.peers.deployment;
+    let keyring = frostproof_signer::Keyring::new(
+        harness.peers.manifest.clone(),
+        deployment.signer_keys[0].clone(),
+        &deployment.shares[0],
+        &Default::default(),
+    );
+    (harness.signer).handle_keyring(harness.now, keyring.unwrap());
+    let reply = finish_hook_query(&mut harness, withdrawn, PolicyVerdict::Allow).unwrap();
+    assert_declined(&reply, Unauthorized);
+    assert_declined(&request_share(&mut harness, 0, "a"), Unauthorized);
+}
+
+#[test]
 fn declines_while_the_audit_log_is_unavailable() {
     let mut harness = start_signer();
     harness.signer.set_audit_log_available(false);

@@ -1,5 +1,6 @@
 //! The driver, in a process of its own.
 
+mod audit_sync;
 mod benchmark;
 mod cluster;
 mod extracts;
@@ -19,7 +20,7 @@ use frostproof_protocol::{
     },
 };
 use frostproof_provision::{approvals::Decisions, save_key_shares, save_manifest};
-use frostproof_signer::{Config, fixture::write_vm_generation};
+use frostproof_signer::{Config, audit::read_log, fixture::write_vm_generation};
 use rustix::process::Signal;
 
 use self::cluster::{Cluster, wait_for};
@@ -65,6 +66,25 @@ async fn log_holds_the_record_after_sigkill_at_the_reply() {
     cluster.send_signal(Signal::KILL);
     cluster.wait_for_exit().await;
     assert_eq!(cluster.read_logged_names(), ["a"]);
+}
+
+#[tokio::test]
+async fn lost_record_of_a_share_is_reported_also_after_a_restart() {
+    let mut cluster = Cluster::start("").await;
+    let directory = cluster.get_path("data/audit");
+    let path = directory.join("00000001.jsonl");
+    let earlier_bytes = fs::read(&path).unwrap();
+    for file_name in ["a", "b"] {
+        assert!(matches!(
+            cluster.request_share(0, file_name).await,
+            Share(_)
+        ));
+        cluster.send_signal(Signal::KILL);
+        cluster.wait_for_exit().await;
+        fs::write(&path, &earlier_bytes).unwrap();
+        assert_eq!(read_log(&directory, drop).unwrap().lost_ends.len(), 1);
+        cluster.start_signer().await;
+    }
 }
 
 /// The second round repeats the statement, so it has no audit record of its own.
@@ -327,6 +347,29 @@ async fn runs_the_policy_hook_beside_other_rounds() {
             Decline(HookUnavailable)
         );
     }
+}
+
+#[tokio::test]
+async fn hook_process_outlasts_a_change_of_the_approvals() {
+    let mut cluster = Cluster::create("");
+    let [runs, resumed] = ["runs", "resumed"].map(|name| cluster.get_path(name));
+    let script = r#"echo run >> "$0"; until [ -e "$1" ] || ! kill -0 $PPID; do sleep 0.02; done; echo allow"#;
+    cluster.write_config(&format!(
+        "[policy.hook]
+        program = '/bin/sh'
+        timeout_ms = 100000
+        arguments = ['-c', '{script}', {runs:?}, {resumed:?}]"
+    ));
+    cluster.start_signer().await;
+    let request = cluster.create_request(0, "a");
+    cluster.send_request(request);
+    wait_until(|| fs::read(&runs).is_ok_and(|bytes| !bytes.is_empty())).await;
+    let approvals = cluster.peers.create_approvals(0);
+    (approvals.save(&cluster.get_path("key.approvals.json"))).unwrap();
+    cluster.wait_for_log("reloaded").await;
+    fs::write(resumed, "").unwrap();
+    assert!(matches!(cluster.receive_outcome().await, Share(_)));
+    assert_eq!(fs::read_to_string(runs).unwrap(), "run\n");
 }
 
 #[tokio::test]

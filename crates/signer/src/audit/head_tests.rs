@@ -1,0 +1,134 @@
+//! Losses that leave the bytes of an intact, shorter log.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use frostproof_protocol::{Hash, PublicKey, wire::HistoryQuery};
+use tempfile::TempDir;
+
+use super::{
+    archive_tests::create_record,
+    head::LogHead,
+    segment::{get_archive_path, get_segment_path},
+    *,
+};
+
+/// Appends as the signer's storage does.
+fn append_record(directory: &Path, number: u64, starts_segment: bool) -> LogHead {
+    let mut writer = LogWriter::open(directory, PublicKey([1; 32]), 0).unwrap();
+    if starts_segment {
+        writer.start_next_segment(0).unwrap();
+    }
+    writer.append_records(&[create_record(number)]).unwrap();
+    HeadFile::new(directory).write_head(writer.get_head());
+    archive_segments(directory, writer.get_segment_index()).unwrap();
+    writer.get_head()
+}
+
+/// Segment n of three has the record n.
+fn create_log() -> (TempDir, PathBuf) {
+    let data_dir = tempfile::tempdir().unwrap();
+    let directory = data_dir.path().join(AUDIT_DIRECTORY);
+    for number in 1..=3 {
+        append_record(&directory, number, number > 1);
+    }
+    (data_dir, directory)
+}
+
+fn has_history(directory: &Path) -> bool {
+    let query = HistoryQuery {
+        group: "group-1".parse().unwrap(),
+        descriptor_hash: Hash([0; 32]),
+        nonce: Hash([0; 32]),
+        cursor: 0,
+    };
+    read_history_page(directory, query).is_ok()
+}
+
+/// The search is for record 1, so the index excludes every later segment.
+#[track_caller]
+fn assert_lost_hashes(directory: &Path, expected: &[Hash]) {
+    let filter = Filter {
+        subject: Some("package-1.tgz".to_owned()),
+        ..Filter::default()
+    };
+    let result = search_log(directory, &filter, 10, false).unwrap();
+    assert_eq!(result.entries.len(), 1);
+    for lost_ends in [
+        result.lost_ends,
+        read_log(directory, drop).unwrap().lost_ends,
+    ] {
+        let hashes = Vec::from_iter(lost_ends.iter().map(|end| end.lost_hash));
+        assert_eq!(hashes, expected);
+    }
+    assert_eq!(has_history(directory), expected.is_empty());
+}
+
+#[test]
+fn lost_end_is_reported_by_every_reader_also_after_later_writes() {
+    let losses: [fn(&Path, &str); 4] = [
+        |directory, earlier_text| fs::write(get_segment_path(directory, 3), earlier_text).unwrap(),
+        |directory, earlier_text| {
+            let torn_text = format!("{}\n{{{}", earlier_text.trim_end(), " ".repeat(1024));
+            fs::write(get_segment_path(directory, 3), torn_text).unwrap();
+        },
+        |directory, _| fs::remove_file(get_segment_path(directory, 3)).unwrap(),
+        |directory, _| {
+            fs::remove_file(get_segment_path(directory, 3)).unwrap();
+            fs::remove_file(get_archive_path(directory, 2)).unwrap();
+        },
+    ];
+    for apply_loss in losses {
+        let (_data_dir, directory) = create_log();
+        let earlier_text = fs::read_to_string(get_segment_path(&directory, 3)).unwrap();
+        let head = append_record(&directory, 4, false);
+        assert_lost_hashes(&directory, &[]);
+        apply_loss(&directory, &earlier_text);
+        for number in 5..9 {
+            assert_lost_hashes(&directory, &[head.hash]);
+            append_record(&directory, number, number > 6);
+        }
+    }
+}
+
+#[test]
+fn returned_segment_completes_the_chain() {
+    let (_data_dir, directory) = create_log();
+    let path = get_segment_path(&directory, 3);
+    let bytes = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    append_record(&directory, 4, false);
+    fs::write(path, bytes).unwrap();
+    assert_lost_hashes(&directory, &[]);
+}
+
+#[test]
+fn deleted_directory_is_not_taken_for_a_new_log() {
+    let (_data_dir, directory) = create_log();
+    let head = LogHead::read(&directory).unwrap();
+    fs::remove_dir_all(&directory).unwrap();
+    append_record(&directory, 4, false);
+    let summary = read_log(&directory, drop).unwrap();
+    assert_eq!(summary.continues_from, Some(head.hash));
+    assert!(!has_history(&directory));
+}
+
+/// A crash, a power loss or an earlier release leaves the head file behind the log.
+#[test]
+fn earlier_damaged_or_absent_head_file_is_no_loss() {
+    let (data_dir, directory) = create_log();
+    let path = data_dir.path().join("audit.head");
+    let earlier_bytes = fs::read(&path).unwrap();
+    append_record(&directory, 4, false);
+    for bytes in [earlier_bytes, vec![0xff; 600], Vec::new()] {
+        fs::write(&path, bytes).unwrap();
+        assert_lost_hashes(&directory, &[]);
+        let head = append_record(&directory, 5, false);
+        assert_eq!(
+            (head.segment_index, LogHead::read(&directory)),
+            (3, Some(head))
+        );
+    }
+}
