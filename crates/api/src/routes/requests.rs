@@ -132,7 +132,7 @@ async fn build_response(
     post, path = "/v1/requests/{id}/cancel", tag = "requests",
     params(
         ("id" = String, Path),
-        ("If-Accepted-At" = Option<u64>, Header, nullable = false,
+        ("If-Accepted-At" = Option<u64>, Header, nullable = false, maximum = 18446744073709551615u64,
             description = "The request's `accepted_at_unix_ms`. Without it, a delayed call can cancel a later request with the same idempotency key."),
     ),
     responses(

@@ -84,7 +84,7 @@ pub(super) async fn get_retention(
 #[utoipa::path(
     put, path = "/v1/retention", tag = "retention", request_body = NewRetention,
     params(
-        ("If-Revision" = Option<u64>, Header, nullable = false,
+        ("If-Revision" = Option<u64>, Header, nullable = false, maximum = 18446744073709551615u64,
             description = "The `revision` that this call replaces. Without it, a delayed call can replace a later period."),
     ),
     responses((status = 200, description = "The period in force", body = Retention), (status = 403), (status = 412), (status = 413)),

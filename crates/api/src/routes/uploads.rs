@@ -256,7 +256,7 @@ pub(super) async fn get_public_shares_revision(
 #[utoipa::path(
     post, path = "/v1/signer/public-shares", tag = "manifest",
     params(
-        ("If-Revision" = Option<u64>, Header, nullable = false,
+        ("If-Revision" = Option<u64>, Header, nullable = false, maximum = 18446744073709551615u64,
             description = "The revision that this call extends. Without it, a delayed call can replace a later share of a group."),
         ("Upload-Signature" = String, Header,
             description = "The operator key's signature of the deployment id, `If-Revision` and the body's hash."),
