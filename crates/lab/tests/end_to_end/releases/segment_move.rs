@@ -9,6 +9,16 @@ use tokio::task::spawn_blocking;
 
 use super::*;
 
+/// Two closed ones, and one that a move in flight closes.
+const MAX_UNWRITTEN_SEGMENT_COUNT: usize = 3;
+
+fn count_data_files(data_dir: &Path) -> usize {
+    let entries = fs::read_dir(data_dir.join("state/segments")).into_iter();
+    (entries.flatten().flatten())
+        .filter(|entry| entry.path().extension() == Some("data".as_ref()))
+        .count()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn move_into_segments_waits_for_the_end_of_a_snapshot() -> Result<()> {
     let release = get_repository_path("testdata/releases/0.3.0");
@@ -46,9 +56,13 @@ async fn move_into_segments_waits_for_the_end_of_a_snapshot() -> Result<()> {
         let read_start = move || io::Read::read_exact(&mut reader, &mut [0]).map(|()| reader);
         let mut reader = spawn_blocking(read_start).await??;
         client.cancel_request(&pending_id).await?;
-        // The leader looks for requests to move twice a second.
-        tokio::time::sleep(Duration::from_secs(3)).await;
-        ensure!(is_moved().await?.is_none(), "the move has not waited");
+        let max_segment_count = count_data_files(&node.data_dir) + MAX_UNWRITTEN_SEGMENT_COUNT;
+        // The stored requests fill nine segments, and their move takes about this long.
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        ensure!(
+            is_moved().await?.is_none() && count_data_files(&node.data_dir) <= max_segment_count,
+            "the move has not waited"
+        );
         Ok(spawn_blocking(move || io::copy(&mut reader, &mut io::sink())).await??)
     };
     let (write_result, read_result) = tokio::join!(operator.write_snapshot(writer), read_slowly);
