@@ -418,6 +418,18 @@ fn diverged_or_damaged_version_of_a_segment_is_kept_and_reported() {
 }
 
 #[test]
+fn new_segment_replaces_no_file_with_records() {
+    let (directory, (_, bytes)) = (create_log(1), create_log_and_earlier_segment());
+    let path = directory.path();
+    let mut writer = open_log(path);
+    fs::write(get_segment_path(path, 2), &bytes).unwrap();
+    writer.start_next_segment(20).unwrap();
+    let paths = read_log(path, drop).unwrap().conflicting_paths;
+    assert_eq!(paths, [path.join("00000002.jsonl.1.conflict")]);
+    assert!(fs::read(&paths[0]).unwrap() == bytes);
+}
+
+#[test]
 fn unreadable_segment_does_not_stop_the_later_ones() {
     let directory = create_log(4);
     let path = directory.path();

@@ -129,14 +129,32 @@ pub(super) fn resolve_duplicate(directory: &Path, index: u64) -> io::Result<bool
         File::open(directory)?.sync_all()?;
         fs::remove_file(path)?;
     } else {
-        let kept_path = (1..)
-            .map(|number| path.with_added_extension(format!("{number}.{CONFLICT_EXTENSION}")))
-            .find(|path| !path.exists())
-            .expect("the numbers do not end");
-        fs::rename(&path, &kept_path)?;
-        tracing::error!(path = %kept_path.display(), "two files of one audit segment differ; keeping this one outside the chain");
+        keep_as_conflict(&path)?;
     }
     Ok(selection.is_archive_selected)
+}
+
+/// Call it before creating a segment at `path`. A failed attempt leaves only a first line there, but
+/// an operator may have copied a whole segment beside the running signer's.
+pub(super) fn keep_existing_records(path: &Path) -> io::Result<()> {
+    match Contents::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        Err(error) => Err(error),
+        Ok(contents) if contents.hashes.len() == 1 && contents.tail == Some(Tail::Padding) => {
+            Ok(())
+        }
+        Ok(_) => keep_as_conflict(path),
+    }
+}
+
+fn keep_as_conflict(path: &Path) -> io::Result<()> {
+    let kept_path = (1..)
+        .map(|number| path.with_added_extension(format!("{number}.{CONFLICT_EXTENSION}")))
+        .find(|path| !path.exists())
+        .expect("the numbers do not end");
+    fs::rename(path, &kept_path)?;
+    tracing::error!(path = %kept_path.display(), "two files of one audit segment differ; keeping this one outside the chain");
+    Ok(())
 }
 
 /// Returns the files that readers omit, although they may hold a record that the chain lacks.

@@ -19,7 +19,7 @@ use frostproof_provision::files::{Access, replace_file};
 use super::{
     AUDIT_LOG_VERSION, Event, Record,
     archive::remove_temporary_files,
-    duplicates::resolve_duplicate,
+    duplicates::{keep_existing_records, resolve_duplicate},
     head::LogHead,
     segment::{
         INITIAL_HASH, PADDING, SegmentScanner, Tail, encode_line, get_archive_path,
@@ -248,6 +248,7 @@ impl LogWriter {
         let written_bytes = bytes.len() as u64;
         bytes.resize(MIN_PREALLOCATED_BYTES as usize, PADDING);
         let path = get_segment_path(directory, segment_index);
+        keep_existing_records(&path)?;
         replace_file(&path, Access::Secret, &bytes).map_err(io::Error::other)?;
         let file = File::options().read(true).write(true).open(path)?;
         let (file, cursor) = SegmentFile::new(file, written_bytes)?;
