@@ -5,6 +5,7 @@ use std::{
     collections::BTreeMap,
     path::Path,
     sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, Instant},
 };
 
 use frostproof_protocol::{
@@ -16,11 +17,14 @@ use tokio::task::spawn_blocking;
 
 use crate::checkpoint_files::CheckpointFiles;
 
+/// A coordinator gets a checkpoint for each change, and reports the latest from memory.
+const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(100);
+
 pub struct Witness(Arc<Mutex<State>>);
 
 struct State {
     checkpoints: CheckpointSet,
-    /// `None` during a write.
+    /// `None` during a write, and until the next may start.
     files: Option<CheckpointFiles>,
     gateway_links: BTreeMap<LinkId, Link>,
     /// What to send once `checkpoints` is durable.
@@ -91,7 +95,7 @@ impl Witness {
     }
 }
 
-/// One write covers all checkpoints that have arrived during the previous one. The leader repeats a
+/// One write covers all checkpoints that have arrived since the previous one. The leader repeats a
 /// checkpoint that is not confirmed.
 fn write_checkpoints(shared: &Mutex<State>, mut files: CheckpointFiles) {
     let mut state = lock_state(shared);
@@ -99,6 +103,7 @@ fn write_checkpoints(shared: &Mutex<State>, mut files: CheckpointFiles) {
         let confirmations = std::mem::take(&mut state.confirmations);
         let checkpoints = state.checkpoints.clone();
         drop(state);
+        let started_at = Instant::now();
         let result = files.write_checkpoints(&checkpoints);
         if let Err(error) = &result {
             tracing::warn!(%error, "cannot store a checkpoint in data_dir");
@@ -109,6 +114,9 @@ fn write_checkpoints(shared: &Mutex<State>, mut files: CheckpointFiles) {
                 let _ = link.send(message.encode_frame());
             }
         }
+        drop(state);
+        std::thread::sleep(MIN_WRITE_INTERVAL.saturating_sub(started_at.elapsed()));
+        state = lock_state(shared);
     }
     state.files = Some(files);
 }

@@ -2,7 +2,7 @@
 
 use std::any::Any;
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -193,7 +193,7 @@ struct SharedApplier {
     /// Of the committed entries. Written while `machine` is locked, and before `applied`.
     history: Mutex<History>,
     /// The last entry that needs a witness, or 0 if none was applied since the start.
-    last_change_index: AtomicU64,
+    last_change_index: watch::Sender<u64>,
     /// A copy of [`StateMachine::can_store_history`].
     can_store_history: AtomicBool,
     /// The newest state that is known to be durable.
@@ -213,7 +213,7 @@ impl Applier {
         Ok(Self(Arc::new(SharedApplier {
             applied: watch::Sender::new(machine.load_applied_state()?),
             history: Mutex::new(machine.load_history()?),
-            last_change_index: AtomicU64::default(),
+            last_change_index: watch::Sender::default(),
             can_store_history: machine.can_store_history().into(),
             values: machine.create_value_store(),
             machine: Mutex::new(Box::new(machine)),
@@ -245,7 +245,11 @@ impl Applier {
     }
 
     pub fn get_last_change_index(&self) -> u64 {
-        self.0.last_change_index.load(Ordering::Relaxed)
+        *self.0.last_change_index.borrow()
+    }
+
+    pub fn watch_last_change_index(&self) -> watch::Receiver<u64> {
+        self.0.last_change_index.subscribe()
     }
 
     pub fn can_store_history(&self) -> bool {
@@ -405,7 +409,7 @@ impl Applier {
                 _ => true,
             };
             if needs_witness {
-                (self.0.last_change_index).store(entry.log_id.index, Ordering::Relaxed);
+                self.0.last_change_index.send_replace(entry.log_id.index);
             }
             if matches!(entry.payload, Payload::VoterIds(_) | Payload::Membership(_))
                 && let Some((log_id, previous)) = membership.get_entry()

@@ -25,6 +25,7 @@ pub(crate) const GATE_FILE_NAME: &str = "gate";
 pub(crate) const KEY_FILE_NAME: &str = "key";
 pub(crate) const STOLEN_KEYS_FILE_NAME: &str = "stolen-keys";
 const FORK_FILE_NAME: &str = "fork";
+const UNCONFIRMED_FILE_NAME: &str = "unconfirmed-peers";
 const MEMBERSHIPS_FILE_NAME: &str = "memberships";
 /// Release 0.3.0 reads it before the log, and stops if it cannot decode it. No later release reads it.
 const RELEASE_0_3_FILE_NAME: &str = "removed-learners";
@@ -82,6 +83,7 @@ pub(crate) struct GateRecord {
     theft_proofs: Mutex<Vec<TheftProof>>,
     fork_record: Option<ForkRecord>,
     membership_history: Mutex<MembershipHistory>,
+    has_unconfirmed_peers: AtomicBool,
     is_release_0_3_excluded: AtomicBool,
     /// The first error that stops the replica.
     failure: SetOnce<String>,
@@ -111,6 +113,9 @@ impl GateRecord {
                     .unwrap_or_default()
                     .unwrap_or_default(),
             ),
+            has_unconfirmed_peers: AtomicBool::new(
+                read_value(&directory.join(UNCONFIRMED_FILE_NAME))?.unwrap_or_default(),
+            ),
             is_release_0_3_excluded: AtomicBool::new(false),
             failure: SetOnce::new(),
         })
@@ -122,6 +127,7 @@ impl GateRecord {
             GATE_FILE_NAME,
             KEY_FILE_NAME,
             FORK_FILE_NAME,
+            UNCONFIRMED_FILE_NAME,
             MEMBERSHIPS_FILE_NAME,
         ] {
             match fs::remove_file(directory.join(name)) {
@@ -190,6 +196,19 @@ impl GateRecord {
     /// Returns the record that was found at the start.
     pub fn get_fork_record(&self) -> Option<&ForkRecord> {
         self.fork_record.as_ref()
+    }
+
+    /// Returns whether a restore has kept other replicas of its source, and no witness has reported since.
+    /// A later edition than the restore knew may list their keys as stolen.
+    pub fn has_unconfirmed_peers(&self) -> bool {
+        self.has_unconfirmed_peers.load(Ordering::Relaxed)
+    }
+
+    /// Blocks until the change is durable.
+    pub fn set_unconfirmed_peers(&self, has_unconfirmed_peers: bool) -> io::Result<()> {
+        self.write_value(UNCONFIRMED_FILE_NAME, &has_unconfirmed_peers)?;
+        (self.has_unconfirmed_peers).store(has_unconfirmed_peers, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Blocks until `record` is durable.

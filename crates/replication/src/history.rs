@@ -161,6 +161,12 @@ impl History {
                 .is_some_and(|span| span.term_id == term_id)
     }
 
+    /// Returns `None` for an entry without a term id.
+    pub(crate) fn find_log_id(&self, index: u64) -> Option<LogId> {
+        let ballot = self.find_span(index)?.ballot;
+        Some(LogId { ballot, index })
+    }
+
     /// Returns whether neither is a prefix of the other. Both must be committed.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         let end_index = self.end_index.min(other.end_index);

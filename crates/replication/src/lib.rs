@@ -23,6 +23,7 @@ mod catch_up;
 mod commit;
 mod compaction;
 mod config;
+mod entry_digest;
 mod error;
 mod failover;
 mod fork;
@@ -74,6 +75,7 @@ mod upgrade_tests;
 mod witnesses;
 
 pub use config::{Header, HeaderVerifier, Peer, ReplicaConfig, ReplicaSettings};
+pub use entry_digest::EntryDigests;
 pub use error::{Error, PrepareError, ProposeError, ReadBarrierError};
 pub use failover::Route;
 pub use history::{BeginTerm, History, LogPosition, compute_incarnation_term};

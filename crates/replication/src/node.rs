@@ -57,7 +57,7 @@ impl Node {
         let storage = Arc::new(storage);
         let mut dialer = PeerDialer::new(&config.signing_key, settings, connector);
         dialer.options.address_directory = Some(config.data_dir.join(ADDRESS_DIRECTORY_NAME));
-        let peers = Arc::new(PeerTable::new(&config, dialer));
+        let peers = Arc::new(PeerTable::new(&config, dialer, storage.gate.clone()));
         let raft = Arc::<OnceLock<Raft>>::default();
         let status = Arc::<StatusPublisher>::default();
         let failover = Arc::new(FailoverHandle::new(&config));

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::config::{Peer, ReplicaConfig};
+use crate::gate_record::GateRecord;
 use crate::membership::{Membership, PeerList, PublicKey};
 use crate::rpc::{PeerClient, PeerDialer};
 
@@ -47,11 +48,12 @@ pub(crate) struct PeerTable {
     pub header_key: OnceLock<PublicKey>,
     /// Supplies the keys until the log has them.
     pub initial_membership: Arc<Membership>,
+    gate: Arc<GateRecord>,
     state: Mutex<State>,
 }
 
 impl PeerTable {
-    pub fn new(config: &ReplicaConfig, dialer: PeerDialer) -> Self {
+    pub fn new(config: &ReplicaConfig, dialer: PeerDialer, gate: Arc<GateRecord>) -> Self {
         (dialer.revoked_keys).send_modify(|keys| keys.configured.clone_from(&config.revoked_keys));
         Self {
             dialer,
@@ -65,6 +67,7 @@ impl PeerTable {
             address_overrides: config.peer_addresses.clone(),
             header_key: OnceLock::new(),
             initial_membership: Arc::new(Membership::new(&config.peers, 0)),
+            gate,
             state: Mutex::default(),
         }
     }
@@ -179,7 +182,9 @@ impl PeerTable {
     /// This replica's own key is that of its operator's commands.
     pub fn is_authorized(&self, key: &PublicKey) -> bool {
         *key == self.own_key
-            || (self.state.lock().clients.contains_key(key) && !self.dialer.is_revoked(key))
+            || (self.state.lock().clients.contains_key(key)
+                && !self.dialer.is_revoked(key)
+                && !self.gate.has_unconfirmed_peers())
     }
 
     pub fn is_header_key(&self, key: &PublicKey) -> bool {

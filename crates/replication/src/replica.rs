@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::config::LEADER_TIMEOUT;
+use crate::entry_digest::EntryDigests;
 use crate::error::{CallError, STOPPED_CAUSE, describe_send_error};
 use crate::failover::{FailoverHandle, HandoverCause, Route};
 use crate::headers::HeaderTable;
@@ -364,6 +365,22 @@ impl Replica {
     pub fn get_history(&self) -> Option<(History, u64)> {
         let applier = &self.storage.upgrade()?.applier;
         Some(applier.read_history(|history| (history.clone(), applier.get_last_change_index())))
+    }
+
+    pub fn get_entry_digests(&self) -> EntryDigests {
+        EntryDigests(self.storage.clone())
+    }
+
+    /// Returns once an entry after `index` that needs a witness is applied. Never returns after a stop.
+    pub async fn wait_for_change(&self, index: u64) {
+        let changes =
+            (self.storage.upgrade()).map(|storage| storage.applier.watch_last_change_index());
+        if let Some(mut changes) = changes
+            && changes.wait_for(|last| *last > index).await.is_ok()
+        {
+            return;
+        }
+        std::future::pending().await
     }
 
     /// If this replica leads, hands over to the peer at `successor_index`.

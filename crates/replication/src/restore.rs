@@ -73,7 +73,7 @@ pub async fn restore(
 
     // An earlier manifest could make a stolen key a voter again.
     let membership = (applier.get_applied_state()).and_then(|state| state.get_membership());
-    if let Some((_, membership)) = membership
+    if let Some((_, membership)) = &membership
         && config.peers_serial < membership.serial
     {
         return Err(Error::InvalidConfig(format!(
@@ -112,7 +112,18 @@ pub async fn restore(
     }
     applier.persist_state()?;
     let gate = GateRecord::reset(&config.data_dir)?;
-    gate.set_disk_key(config.peers[config.node_index].public_key)?;
+    let own_key = config.peers[config.node_index].public_key;
+    gate.set_disk_key(own_key)?;
+    // Only a key that is new to the source is the operator's own choice.
+    let is_of_source = |key| {
+        (membership.as_ref())
+            .is_none_or(|(_, source)| !source.has_keys() || source.find_node_id(key).is_some())
+    };
+    if (config.peers.iter())
+        .any(|peer| peer.public_key != own_key && is_of_source(&peer.public_key))
+    {
+        gate.set_unconfirmed_peers(true)?;
+    }
     Ok(log.write_records_blocking(&[
         Record::Reset {
             purged: Some(log_id),

@@ -18,6 +18,9 @@ pub trait Witnesses: Debug + Send + Sync {
     /// `history` is that of the highest log, including its uncommitted entries, and `serial` that of its membership.
     fn check_cold_start(&self, history: &History, serial: u64) -> Result<(), WitnessObjection>;
 
+    /// Fails with the cause until so many witnesses have reported that a later edition would be known.
+    fn check_edition_reports(&self) -> Result<(), String>;
+
     /// Returns the highest incarnation of a reported checkpoint, or why no new one may start.
     fn get_reported_incarnation(&self) -> Result<u64, String>;
 

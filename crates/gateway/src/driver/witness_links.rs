@@ -27,6 +27,10 @@ use super::{create_authorizer, edition_log::EditionLog, leadership::create_ticke
 use crate::{CHECKPOINT_INTERVAL, WITNESS_TIMEOUT, WitnessEdition, WitnessMonitor};
 
 const EVENT_CHANNEL_CAPACITY: usize = 256;
+/// From it on, a checkpoint has a digest of its entries.
+const DIGEST_COMMAND_VERSION: u32 = 5;
+/// Between two checkpoints that changes of the log cause. The coordinators miss no more of a rollback.
+const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) struct WitnessLinks {
     state: Mutex<State>,
@@ -56,6 +60,9 @@ impl State {
             .update_stolen_keys(|key| replica.is_key_stolen(&key.0));
         self.monitor.set_committed_serial(get_committed_serial(log));
         self.monitor.update_history(history);
+        if log.reader.get_command_version() >= DIGEST_COMMAND_VERSION {
+            self.monitor.enable_digests();
+        }
         Some(last_change_index)
     }
 }
@@ -131,12 +138,28 @@ impl WitnessLinks {
 
     /// Call it once the listener accepts links. Returns the cause for which the gateway has to stop.
     pub async fn run(self: Arc<Self>, log: Arc<EditionLog>) -> String {
-        self.lock_state().listening_since = Some(Instant::now());
+        {
+            let (mut state, digests) = (self.lock_state(), log.replica.get_entry_digests());
+            (state.monitor).set_digest_source(Box::new(move |history, index| {
+                digests.find_digest(history, index)
+            }));
+            state.listening_since = Some(Instant::now());
+        }
         let send_checkpoints = async {
             let mut ticker = create_ticker(CHECKPOINT_INTERVAL);
             loop {
-                ticker.tick().await;
-                self.send_checkpoint(&log);
+                let Some(last_change_index) = self.send_checkpoint(&log) else {
+                    ticker.tick().await;
+                    continue;
+                };
+                let wait_for_change = async {
+                    tokio::time::sleep(MIN_CHECKPOINT_INTERVAL).await;
+                    log.replica.wait_for_change(last_change_index).await;
+                };
+                tokio::select! {
+                    _ = ticker.tick() => {}
+                    () = wait_for_change => {}
+                }
             }
         };
         tokio::select! {
@@ -145,7 +168,8 @@ impl WitnessLinks {
         }
     }
 
-    fn send_checkpoint(&self, log: &EditionLog) -> Option<()> {
+    /// If this gateway leads, returns the index of the last entry that needs a witness.
+    fn send_checkpoint(&self, log: &EditionLog) -> Option<u64> {
         let replica = &log.replica;
         let is_leading = replica.watch_status().borrow().leading_term.is_some();
         let mut state = self.lock_current_state();
@@ -157,17 +181,21 @@ impl WitnessLinks {
             .clone_from(&log.load_state.borrow().header);
         let serial = get_committed_serial(log);
         let now = state.get_time();
-        let (recipients, message) = is_leading.then(|| {
+        if !is_leading {
+            return None;
+        }
+        if let Some((recipients, message)) =
             state
                 .monitor
                 .poll_checkpoint(now, last_change_index, serial)
-        })??;
-        let frame = message.encode_frame();
-        for link in recipients.iter().filter_map(|key| state.links.get(key)) {
-            // A failure ends the link, and the next one gets a checkpoint too.
-            let _ = link.send(frame.clone());
+        {
+            let frame = message.encode_frame();
+            for link in recipients.iter().filter_map(|key| state.links.get(key)) {
+                // A failure ends the link, and the next one gets a checkpoint too.
+                let _ = link.send(frame.clone());
+            }
         }
-        Some(())
+        Some(last_change_index)
     }
 
     async fn check_claims(&self, log: &EditionLog) -> String {
@@ -252,6 +280,10 @@ impl Witnesses for WitnessLinks {
         state
             .monitor
             .check_cold_start(state.get_time(), history, serial)
+    }
+
+    fn check_edition_reports(&self) -> Result<(), String> {
+        self.lock_state().monitor.check_edition_reports()
     }
 
     fn get_reported_incarnation(&self) -> Result<u64, String> {

@@ -14,18 +14,24 @@ use std::{sync::Arc, time::Duration};
 use frostproof_flow::{WIDE_AREA_ROUND_TRIP, compute_reconnect_time};
 use frostproof_protocol::{
     EditionHeader, Group, Manifest, PublicKey, Signed, SigningKey, get_public_key,
-    wire::{Checkpoint, CheckpointRecord, MAX_HEADER_BYTES, WitnessMessage},
+    wire::{Checkpoint, CheckpointIndex, CheckpointRecord, MAX_HEADER_BYTES, WitnessMessage},
 };
 use frostproof_provision::{publication::RegistryKeys, summarize_names};
 use frostproof_replication::{History, WitnessObjection};
 
 pub use self::reports::Claim;
 pub use self::schedule::CHECKPOINT_INTERVAL;
-use self::{reports::Reports, schedule::Schedule};
+use self::{
+    reports::{LogView, Reports},
+    schedule::Schedule,
+};
 
 /// A witness that misses it goes unheard, so it allows for twice the usual round trip.
 pub const WITNESS_TIMEOUT: Duration =
     compute_reconnect_time(WIDE_AREA_ROUND_TRIP.saturating_mul(2));
+
+/// Returns the digest of the log's entries up to an index of a history, if the log has them.
+pub type DigestSource = dyn Fn(&History, u64) -> Option<u32> + Send;
 
 /// What decides whether a checkpoint is valid, and who has to report.
 pub struct WitnessEdition {
@@ -43,6 +49,8 @@ pub struct WitnessMonitor {
     history: History,
     /// Above the serial of `edition` while this gateway cannot load the committed one.
     committed_serial: u64,
+    digests: Box<DigestSource>,
+    sends_digests: bool,
     reports: Reports,
     schedule: Schedule,
 }
@@ -54,9 +62,21 @@ impl WitnessMonitor {
             edition,
             history: History::default(),
             committed_serial: 0,
+            digests: Box::new(|_, _| None),
+            sends_digests: false,
             reports: Reports::default(),
             schedule: Schedule::default(),
         }
+    }
+
+    /// Call it before the first `update_history`.
+    pub fn set_digest_source(&mut self, digests: Box<DigestSource>) {
+        self.digests = digests;
+    }
+
+    /// Call it once no gateway runs release 0.4.0, which would take a digest for a part of the index.
+    pub fn enable_digests(&mut self) {
+        self.sends_digests = true;
     }
 
     pub fn get_edition_mut(&mut self) -> &mut WitnessEdition {
@@ -75,8 +95,12 @@ impl WitnessMonitor {
     /// `history` must be committed.
     pub fn update_history(&mut self, history: History) {
         self.history = history;
-        self.reports
-            .drop_settled_claims(&self.edition, &self.history, self.committed_serial);
+        let log = LogView {
+            history: &self.history,
+            digests: &self.digests,
+            serial: self.committed_serial,
+        };
+        self.reports.drop_settled_claims(&self.edition, log);
     }
 
     /// A node of release 0.3.0 cannot witness.
@@ -91,18 +115,24 @@ impl WitnessMonitor {
     pub fn handle_message(&mut self, peer: PublicKey, message: WitnessMessage) {
         match message {
             WitnessMessage::Report(records) => {
-                (self.reports).insert_report(peer, records, &self.edition, &self.history);
+                let log = LogView {
+                    history: &self.history,
+                    digests: &self.digests,
+                    serial: 0,
+                };
+                (self.reports).insert_report(peer, records, &self.edition, log);
                 self.schedule.handle_report(&peer);
             }
             WitnessMessage::Stored { term_id, index } => {
-                self.schedule.handle_stored(&peer, term_id, index);
+                self.schedule
+                    .handle_stored(&peer, term_id, CheckpointIndex::decode(index).index);
             }
             WitnessMessage::Store(_) => {}
         }
     }
 
-    /// Call it every [`CHECKPOINT_INTERVAL`] while this gateway leads. Returns a checkpoint for the
-    /// witnesses whose last one precedes `last_change_index`, or lacks the committed `serial`.
+    /// While this gateway leads, call it after a change and every [`CHECKPOINT_INTERVAL`]. Returns a checkpoint
+    /// for the witnesses whose last one precedes `last_change_index`, or lacks the committed `serial`.
     pub fn poll_checkpoint(
         &mut self,
         now: Duration,
@@ -117,11 +147,12 @@ impl WitnessMonitor {
         if recipients.is_empty() {
             return None;
         }
+        let digest = (self.digests)(&self.history, position.index).filter(|_| self.sends_digests);
         let checkpoint = Checkpoint {
             deployment_id: manifest.get_document().deployment_id.clone(),
             incarnation: position.incarnation,
             term_id: position.term_id,
-            index: position.index,
+            index: CheckpointIndex::new(position.index, digest).encode(),
             serial,
         };
         let record = CheckpointRecord {
@@ -147,12 +178,12 @@ impl WitnessMonitor {
 
     /// Fails with the cause if this gateway has to stop.
     pub fn check_claims(&self, claims: &[Claim]) -> Result<(), String> {
-        self.reports.check_claims(
-            claims.iter(),
-            &self.edition,
-            &self.history,
-            self.committed_serial,
-        )
+        let log = LogView {
+            history: &self.history,
+            digests: &self.digests,
+            serial: self.committed_serial,
+        };
+        self.reports.check_claims(claims.iter(), &self.edition, log)
     }
 
     /// `history` and `log_serial` are those of the highest log. Its own account of the witnesses may be rolled back too,
@@ -163,13 +194,13 @@ impl WitnessMonitor {
         history: &History,
         log_serial: u64,
     ) -> Result<(), WitnessObjection> {
+        let log = LogView {
+            history,
+            digests: &self.digests,
+            serial: log_serial,
+        };
         self.reports
-            .check_claims(
-                self.reports.iter_claims(),
-                &self.edition,
-                history,
-                log_serial,
-            )
+            .check_claims(self.reports.iter_claims(), &self.edition, log)
             .map_err(WitnessObjection::RolledBack)?;
         let manifest = &self.edition.manifest;
         let has_reported = |key: &PublicKey| self.reports.has_reported(key);
@@ -195,6 +226,24 @@ impl WitnessMonitor {
                     group.get_id()
                 )))
             }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails unless a coordinator or the threshold of a group's members has reported. Nodes of release 0.3.0
+    /// count once they are connected, since they hold nothing to report.
+    pub fn check_edition_reports(&self) -> Result<(), String> {
+        let manifest = &self.edition.manifest;
+        let is_heard = |key: &PublicKey| {
+            self.reports.has_reported(key) || self.schedule.is_of_earlier_release(key)
+        };
+        let has_coordinator = (manifest.get_document().coordinators.iter())
+            .any(|entry| !entry.retired && is_heard(&entry.key));
+        match find_closest_group(manifest, |group| count_members(manifest, group, is_heard)) {
+            Some((_, 1..)) if !has_coordinator => Err(format!(
+                "since the restore, no coordinator and no group's threshold of members has reported, so an edition after serial {} may list another gateway's key as stolen; start a coordinator or, if that edition is the latest, run `frostproof gateway skip-witnesses` on this gateway",
+                manifest.get_document().serial
+            )),
             _ => Ok(()),
         }
     }

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use frostproof_protocol::{
     GatewayEntry, Name, PublicKey,
-    wire::{Checkpoint, CheckpointRecord},
+    wire::{Checkpoint, CheckpointIndex, CheckpointRecord},
 };
 use frostproof_replication::History;
 
-use super::WitnessEdition;
+use super::{DigestSource, WitnessEdition};
 
 /// A checkpoint with a valid signature.
 #[derive(Clone, Debug)]
@@ -20,12 +20,37 @@ pub struct Claim {
     header_serial: u64,
 }
 
+impl Claim {
+    fn get_index(&self) -> u64 {
+        CheckpointIndex::decode(self.checkpoint.index).index
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Reports {
     reporter_keys: BTreeSet<PublicKey>,
     stolen_keys: BTreeSet<PublicKey>,
     /// By witness, from its last report. Only those that the committed history does not settle.
     claims: BTreeMap<PublicKey, Vec<Claim>>,
+}
+
+/// What a checkpoint is compared with.
+#[derive(Clone, Copy)]
+pub(super) struct LogView<'a> {
+    pub history: &'a History,
+    pub digests: &'a DigestSource,
+    /// Of the edition that the log has reached.
+    pub serial: u64,
+}
+
+impl LogView<'_> {
+    fn contains_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
+        let position = CheckpointIndex::decode(checkpoint.index);
+        self.history
+            .contains_position(checkpoint.term_id, position.index)
+            && !(self.digests)(self.history, position.index)
+                .is_some_and(|digest| position.contradicts_digest(digest))
+    }
 }
 
 fn lists_key(gateways: &[GatewayEntry], key: &PublicKey) -> bool {
@@ -44,10 +69,10 @@ impl WitnessEdition {
     }
 
     /// A restore or a declaration accepts the loss of entries, but not that of an edition.
-    fn is_settled(&self, checkpoint: &Checkpoint, history: &History, log_serial: u64) -> bool {
-        match checkpoint.incarnation < history.get_incarnation() {
-            true => checkpoint.serial <= self.get_serial().max(log_serial),
-            false => history.contains_position(checkpoint.term_id, checkpoint.index),
+    fn is_settled(&self, checkpoint: &Checkpoint, log: LogView) -> bool {
+        match checkpoint.incarnation < log.history.get_incarnation() {
+            true => checkpoint.serial <= self.get_serial().max(log.serial),
+            false => log.contains_checkpoint(checkpoint),
         }
     }
 
@@ -83,13 +108,13 @@ impl WitnessEdition {
 }
 
 impl Reports {
-    /// A checkpoint that `history` contains costs no verification.
+    /// A checkpoint that `log` contains costs no verification.
     pub fn insert_report(
         &mut self,
         witness_key: PublicKey,
         records: Vec<CheckpointRecord>,
         edition: &WitnessEdition,
-        history: &History,
+        log: LogView,
     ) {
         let Some(witness) = edition.manifest.get_peer(&witness_key) else {
             return;
@@ -98,7 +123,7 @@ impl Reports {
         let claims = Vec::from_iter(
             (records.into_iter())
                 .filter(|record| !self.stolen_keys.contains(&record.gateway_key))
-                .filter(|record| !edition.is_settled(&record.checkpoint.body, history, 0))
+                .filter(|record| !edition.is_settled(&record.checkpoint.body, log))
                 .filter_map(|record| edition.verify_record(&witness.name, record)),
         );
         if !claims.is_empty() {
@@ -113,16 +138,10 @@ impl Reports {
         }
     }
 
-    pub fn drop_settled_claims(
-        &mut self,
-        edition: &WitnessEdition,
-        history: &History,
-        log_serial: u64,
-    ) {
+    pub fn drop_settled_claims(&mut self, edition: &WitnessEdition, log: LogView) {
         self.claims.retain(|_, claims| {
             claims.retain(|claim| {
-                edition.is_valid(claim)
-                    && !edition.is_settled(&claim.checkpoint, history, log_serial)
+                edition.is_valid(claim) && !edition.is_settled(&claim.checkpoint, log)
             });
             !claims.is_empty()
         });
@@ -149,28 +168,22 @@ impl Reports {
         )
     }
 
-    /// Names the latest checkpoint that objects to `history`, whose log has reached the edition `log_serial`.
+    /// Names the latest checkpoint that objects to `log`.
     pub fn check_claims<'a>(
         &self,
         claims: impl Iterator<Item = &'a Claim>,
         edition: &WitnessEdition,
-        history: &History,
-        log_serial: u64,
+        log: LogView,
     ) -> Result<(), String> {
         let Some(claim) = claims
             .filter(|claim| !self.stolen_keys.contains(&claim.gateway_key))
-            .filter(|claim| {
-                edition.is_valid(claim)
-                    && !edition.is_settled(&claim.checkpoint, history, log_serial)
-            })
-            .max_by_key(|claim| (claim.checkpoint.incarnation, claim.checkpoint.index))
+            .filter(|claim| edition.is_valid(claim) && !edition.is_settled(&claim.checkpoint, log))
+            .max_by_key(|claim| (claim.checkpoint.incarnation, claim.get_index()))
         else {
             return Ok(());
         };
-        let Checkpoint {
-            incarnation, index, ..
-        } = claim.checkpoint;
-        Err(match incarnation < history.get_incarnation() {
+        let (incarnation, index) = (claim.checkpoint.incarnation, claim.get_index());
+        Err(match incarnation < log.history.get_incarnation() {
             true => format!(
                 "{}, from before a restore or a declaration; restore with the latest manifest",
                 edition.describe_later_serial(claim)

@@ -9,7 +9,7 @@ use std::{
 use frostproof_protocol::{Manifest, PublicKey};
 use frostproof_replication::LogPosition;
 
-/// Each coordinator gets a checkpoint this often while the log changes.
+/// Signers get their checkpoints in rounds of this length. A coordinator gets one for each change.
 pub const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 /// A checkpoint costs a signer one sync beside those of its audit log.
 const MIN_SIGNER_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,6 +41,8 @@ pub(super) struct Schedule {
     witnesses: BTreeMap<PublicKey, Witness>,
     /// The rotation continues after it.
     last_signer_key: Option<PublicKey>,
+    /// The number of the current [`CHECKPOINT_INTERVAL`], and of the signers that got a checkpoint in it.
+    round: (u128, usize),
     /// Of the checkpoints in `Witness::sent`.
     serial: u64,
 }
@@ -109,22 +111,21 @@ impl Schedule {
         if std::mem::replace(&mut self.serial, serial) != serial {
             (self.witnesses.values_mut()).for_each(|witness| witness.sent = None);
         }
-        let (start, end) = match &self.last_signer_key {
-            Some(key) => (
-                self.witnesses.range((Excluded(key), Unbounded)),
-                self.witnesses.range(..=key),
-            ),
-            None => (self.witnesses.range(..), Default::default()),
-        };
+        let round_number = now.as_nanos() / CHECKPOINT_INTERVAL.as_nanos();
+        if self.round.0 != round_number {
+            self.round = (round_number, 0);
+        }
         let mut keys = Vec::from_iter(
-            (start.chain(end))
-                .filter(|(key, witness)| {
-                    witness.is_due(now, last_change_index, MIN_SIGNER_INTERVAL)
-                        && manifest.get_signer(key).is_some()
-                })
-                .map(|(key, _)| *key)
-                .take(MAX_SIGNER_COUNT),
+            (self.iter_due_signers(now, manifest, last_change_index, MIN_SIGNER_INTERVAL))
+                .take(MAX_SIGNER_COUNT - self.round.1),
         );
+        // Without a coordinator, one signer in each round takes its part.
+        if keys.is_empty() && self.round.1 == 0 && !self.is_covered(manifest, last_change_index) {
+            keys.extend(
+                (self.iter_due_signers(now, manifest, last_change_index, Duration::ZERO)).next(),
+            );
+        }
+        self.round.1 += keys.len();
         self.last_signer_key = keys.last().copied().or(self.last_signer_key);
         let coordinator_keys = (manifest.get_document().coordinators.iter()).map(|entry| entry.key);
         keys.extend(coordinator_keys.filter(|key| {
@@ -135,5 +136,43 @@ impl Schedule {
             self.witnesses.entry(*key).or_default().sent = Some((now, position.index));
         }
         keys
+    }
+
+    /// Continues the rotation.
+    fn iter_due_signers(
+        &self,
+        now: Duration,
+        manifest: &Manifest,
+        last_change_index: u64,
+        min_interval: Duration,
+    ) -> impl Iterator<Item = PublicKey> {
+        let (start, end) = match &self.last_signer_key {
+            Some(key) => (
+                self.witnesses.range((Excluded(key), Unbounded)),
+                self.witnesses.range(..=key),
+            ),
+            None => (self.witnesses.range(..), Default::default()),
+        };
+        (start.chain(end))
+            .filter(move |(key, witness)| {
+                witness.is_due(now, last_change_index, min_interval)
+                    && manifest.get_signer(key).is_some()
+            })
+            .map(|(key, _)| *key)
+    }
+
+    /// Returns whether a coordinator is connected, or a signer has been sent the last change.
+    fn is_covered(&self, manifest: &Manifest, last_change_index: u64) -> bool {
+        let is_connected = |witness: &&Witness| witness.link == LinkState::Reported;
+        (manifest.get_document().coordinators.iter()).any(|entry| {
+            self.witnesses
+                .get(&entry.key)
+                .filter(is_connected)
+                .is_some()
+        }) || (self.witnesses.values().filter(is_connected)).any(|witness| {
+            witness
+                .sent
+                .is_some_and(|(_, index)| index >= last_change_index)
+        })
     }
 }

@@ -350,3 +350,99 @@ fn witness_reports_again_whenever_two_histories_alternate() {
         WitnessMessage::Report(vec![second, first])
     );
 }
+
+/// The two logs have one term id and the same log ids.
+#[test]
+fn checkpoint_stops_a_history_that_has_continued_its_term_with_other_entries() {
+    let (deployment, history) = (create_deployment(), create_history());
+    let witness_keys = list_keys(&deployment.coordinator_keys[..1]);
+    for sends_digests in [true, false] {
+        let mut leader = create_monitor(&deployment, &history);
+        leader.set_digest_source(Box::new(|_, _| Some(7)));
+        if sends_digests {
+            leader.enable_digests();
+        }
+        report(&mut leader, &witness_keys, &[]);
+        let Some((_, WitnessMessage::Store(record))) = leader.poll_checkpoint(Duration::ZERO, 1, 1)
+        else {
+            panic!("expected a checkpoint")
+        };
+        // Gateways of release 0.4.0 read the field as the index.
+        assert_eq!(record.checkpoint.body.index == 1, !sends_digests);
+        leader.handle_message(witness_keys[0], record.build_confirmation());
+        assert!(leader.is_witnessed(&history, 1) && !leader.is_witnessed(&history, 2));
+
+        // A purged entry has no digest.
+        for digest in [Some(7), Some(8), None] {
+            let mut monitor = create_monitor(&deployment, &history);
+            monitor.set_digest_source(Box::new(move |_, _| digest));
+            report(&mut monitor, &witness_keys, &[(*record).clone()]);
+            let is_rolled_back = sends_digests && digest == Some(8);
+            assert_eq!(is_vetoed(&monitor, &history), is_rolled_back);
+            assert_eq!(
+                monitor.check_claims(&monitor.list_claims()).is_err(),
+                is_rolled_back
+            );
+        }
+    }
+}
+
+#[test]
+fn without_a_coordinator_one_signer_gets_each_change_in_each_round() {
+    let (deployment, mut history) = (create_deployment(), create_history());
+    let mut monitor = create_monitor(&deployment, &history);
+    report(&mut monitor, &list_keys(&deployment.signer_keys), &[]);
+    let mut recipient_counts = Vec::new();
+    for (milliseconds, has_changed) in [
+        (0, true),
+        (100, true),
+        (150, true),
+        (200, false),
+        (300, false),
+    ] {
+        if has_changed {
+            history.push_entry(1, None);
+        }
+        monitor.update_history(history.clone());
+        let checkpoint = monitor.poll_checkpoint(
+            Duration::from_millis(milliseconds),
+            history.get_end_index() - 1,
+            1,
+        );
+        recipient_counts.push(checkpoint.map_or(0, |(recipients, _)| recipients.len()));
+    }
+    assert_eq!(recipient_counts, [15, 1, 0, 1, 0]);
+}
+
+#[test]
+fn frequent_changes_reach_no_more_signers_in_a_round() {
+    let options = DealerOptions {
+        signer_count: 60,
+        ..DealerOptions::default()
+    };
+    let deployment = Deployment::generate(&options).unwrap();
+    let mut monitor = create_monitor(&deployment, &create_history());
+    report(&mut monitor, &list_keys(&deployment.signer_keys), &[]);
+    let recipient_counts = [0, 10, 90, 100].map(|milliseconds| {
+        let checkpoint = monitor.poll_checkpoint(Duration::from_millis(milliseconds), 1, 1);
+        checkpoint.map_or(0, |(recipients, _)| recipients.len())
+    });
+    assert_eq!(recipient_counts, [25, 0, 0, 25]);
+}
+
+#[test]
+fn restored_gateway_needs_a_coordinator_or_a_threshold_of_members() {
+    let (deployment, history) = (create_deployment(), create_history());
+    let signer_keys = list_keys(&deployment.signer_keys);
+    for last_key in [
+        signer_keys[9],
+        get_public_key(&deployment.coordinator_keys[1]),
+    ] {
+        let mut monitor = create_monitor(&deployment, &history);
+        report(&mut monitor, &signer_keys[..9], &[]);
+        monitor.handle_connect(last_key, true);
+        assert!(monitor.check_edition_reports().is_err());
+        report(&mut monitor, &[last_key], &[]);
+        assert_eq!(monitor.check_edition_reports(), Ok(()));
+    }
+}

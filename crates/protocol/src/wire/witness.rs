@@ -23,9 +23,51 @@ pub struct Checkpoint {
     pub incarnation: u64,
     /// Random for each term, so that a history which reuses the term's number differs in it.
     pub term_id: u128,
+    /// An encoded [`CheckpointIndex`].
     pub index: u64,
     /// Of the committed edition, or 0 before the first.
     pub serial: u64,
+}
+
+/// The index of a log entry, and a digest of the entries up to it. They share one field, since a witness of
+/// release 0.4.0 stores no other: bit 63 announces 23 bits of the digest above 40 bits of the index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CheckpointIndex {
+    pub index: u64,
+    digest: Option<u64>,
+}
+
+impl CheckpointIndex {
+    const INDEX_BITS: u32 = 40;
+    const DIGEST_MASK: u64 = (1 << 23) - 1;
+    const DIGEST_FLAG: u64 = 1 << 63;
+
+    /// An index that needs more bits gets no digest.
+    pub fn new(index: u64, digest: Option<u32>) -> Self {
+        let digest = (digest.filter(|_| index >> Self::INDEX_BITS == 0))
+            .map(|digest| u64::from(digest) & Self::DIGEST_MASK);
+        Self { index, digest }
+    }
+
+    pub fn encode(self) -> u64 {
+        self.index
+            | (self.digest).map_or(0, |digest| Self::DIGEST_FLAG | digest << Self::INDEX_BITS)
+    }
+
+    pub fn decode(field: u64) -> Self {
+        match field & Self::DIGEST_FLAG {
+            0 => Self::new(field, None),
+            _ => Self::new(
+                field & ((1 << Self::INDEX_BITS) - 1),
+                Some((field >> Self::INDEX_BITS) as u32),
+            ),
+        }
+    }
+
+    /// Returns whether this index has a digest, and it is not `digest`.
+    pub fn contradicts_digest(self, digest: u32) -> bool {
+        self.digest.is_some() && self != Self::new(self.index, Some(digest))
+    }
 }
 
 impl Canonical for Checkpoint {
@@ -101,5 +143,24 @@ impl CheckpointSet {
 
     pub fn build_report(&self) -> WitnessMessage {
         WitnessMessage::Report(self.0.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn index_keeps_its_value_with_and_without_a_digest() {
+        for index in [0, 7, (1 << 40) - 1, 1 << 40, (1 << 63) - 1] {
+            assert_eq!(CheckpointIndex::new(index, None).encode(), index);
+            for digest in [0, 5, u32::MAX] {
+                let decoded =
+                    CheckpointIndex::decode(CheckpointIndex::new(index, Some(digest)).encode());
+                assert_eq!(decoded.index, index);
+                assert!(!decoded.contradicts_digest(digest));
+                assert_eq!(decoded.contradicts_digest(digest ^ 1), index < 1 << 40);
+            }
+        }
     }
 }

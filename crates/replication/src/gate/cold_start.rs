@@ -27,6 +27,21 @@ impl ColdStart {
         self.is_wait_skipped.store(true, Ordering::Relaxed);
     }
 
+    /// Like `check_history` without a running peer, and does not end its wait without a report.
+    pub fn check_restored_history(&self, history: &History, serial: u64) -> Result<(), GateState> {
+        // In this order, so that each report that ends the wait is checked.
+        let reports = (self.witnesses.as_ref())
+            .filter(|_| !self.is_wait_skipped.load(Ordering::Relaxed))
+            .map_or(Ok(()), |witnesses| witnesses.check_edition_reports());
+        let result = self.check_history(history, serial, false);
+        match (reports, result) {
+            (Err(cause), Ok(()) | Err(GateState::WaitingForWitnesses { .. })) => {
+                Err(GateState::WaitingForWitnesses { cause })
+            }
+            (_, result) => result,
+        }
+    }
+
     /// `history` and `serial` are those of the highest log. With `is_warm`, only the reports that have arrived count.
     pub fn check_history(
         &self,

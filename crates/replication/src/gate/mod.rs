@@ -43,6 +43,7 @@ use self::new_entry::LeaderMismatch;
 pub(crate) use self::new_entry::commit_empty_entry;
 use self::plan::{RETRY_DELAY, RecoveryPlan};
 use self::sweep::{SweepError, sweep_twice};
+use crate::blocking::run_blocking;
 use crate::catch_up::copy_log;
 use crate::error::{CopyError, DIFFERENT_HISTORIES_CAUSE, Error};
 use crate::fork::find_recorded_fork;
@@ -72,6 +73,7 @@ impl BootGate {
             self.status.set_gate_state(state);
             return std::future::pending().await;
         }
+        self.confirm_restored_peers().await?;
         loop {
             let leader_mismatch = LeaderMismatch::default();
             let plan = tokio::select! {
@@ -92,6 +94,24 @@ impl BootGate {
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
+    }
+
+    /// Until this returns, the listener accepts no peer. A peer's word that it runs would end the wait of
+    /// G7, and a closed gate still lets peers copy the state.
+    async fn confirm_restored_peers(&self) -> io::Result<()> {
+        if !self.storage.gate.has_unconfirmed_peers() {
+            return Ok(());
+        }
+        let (history, serial) = (
+            self.prober.get_histories().logged,
+            self.peers.get_membership().serial,
+        );
+        while let Err(state) = self.cold_start.check_restored_history(&history, serial) {
+            self.status.set_gate_state(state);
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        let gate = self.storage.gate.clone();
+        run_blocking(move || gate.set_unconfirmed_peers(false)).await
     }
 
     /// Rules G1, G2, G7 and G8. Waits for as long as a peer does not answer.

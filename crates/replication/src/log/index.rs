@@ -25,6 +25,7 @@ pub(super) struct Slot {
     log_id: LogId,
     /// The range that the entry covers in a running sum of entry sizes.
     byte_range: Range<u64>,
+    fingerprint: u32,
     payload: Option<Payload>,
     location: Option<Location>,
 }
@@ -146,6 +147,12 @@ impl LogIndex {
             .find(|log_id| log_id.index == index)
     }
 
+    /// Returns those of the retained entries of `range`.
+    pub fn iter_fingerprints(&self, range: Range<u64>) -> impl Iterator<Item = u32> {
+        let [start, end] = [range.start, range.end].map(|index| self.count_slots_before(index));
+        self.slots.range(start..end).map(|slot| slot.fingerprint)
+    }
+
     /// Returns the index of the first entry of the longest suffix within `size_bytes`.
     pub fn find_suffix_start(&self, size_bytes: u64) -> u64 {
         let first_byte = self.get_end_byte().saturating_sub(size_bytes);
@@ -262,6 +269,7 @@ impl LogIndex {
         self.slots.push_back(Slot {
             log_id: entry.log_id,
             byte_range: start..start + entry.get_size_bytes(),
+            fingerprint: entry.compute_fingerprint(),
             payload: Some(entry.payload.clone()),
             location: None,
         });

@@ -6,15 +6,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use frostproof_replication::{
-    GateState, History, LogPosition, OperatorClient, ReplicaConfig, SnapshotSource, StateMachine,
-    WitnessObjection, Witnesses, restore,
+    GateState, OperatorClient, ReplicaConfig, SnapshotSource, StateMachine, restore,
 };
 use futures::FutureExt;
-use parking_lot::Mutex;
 
 use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::deployment::{Deployment, has_mismatch};
 use crate::support::{TestMachine, build_command, get_node_directory};
+use crate::witness::TestWitness;
 
 const FIRST_FORKED_ID: u64 = 1 << 40;
 const FORK_TEXT: &str = "has led beside its cluster";
@@ -119,34 +118,6 @@ async fn roll_back_replica(cluster: &mut Cluster, old_config: ReplicaConfig) -> 
     std::mem::replace(&mut cluster.configs[0], old_config)
 }
 
-/// Holds the checkpoint that the test has stored.
-#[derive(Debug, Default)]
-struct TestWitness(Mutex<Option<LogPosition>>);
-
-impl Witnesses for TestWitness {
-    fn check_cold_start(&self, history: &History, _: u64) -> Result<(), WitnessObjection> {
-        match *self.0.lock() {
-            None => Err(WitnessObjection::Waiting("no report".to_owned())),
-            Some(stored) if history.contains_position(stored.term_id, stored.index) => Ok(()),
-            Some(_) => Err(WitnessObjection::RolledBack(
-                "a later checkpoint".to_owned(),
-            )),
-        }
-    }
-
-    fn get_reported_incarnation(&self) -> Result<u64, String> {
-        Ok(0)
-    }
-
-    fn has_member_checkpoints(&self) -> bool {
-        false
-    }
-
-    fn is_witnessed(&self, _: &History, index: u64) -> bool {
-        self.0.lock().is_some_and(|stored| stored.index >= index)
-    }
-}
-
 #[tokio::test]
 async fn replica_that_is_rolled_back_to_a_single_one_stays_out_until_it_has_the_later_list() {
     let mut deployment = Deployment::launch(3, &[0]).await;
@@ -171,7 +142,7 @@ async fn replica_that_is_rolled_back_to_a_single_one_stays_out_until_it_has_the_
     deployment.commit_serial(&[0, 1, 2], &[0, 1, 2]).await;
     let cluster = &deployment.cluster;
     let (history, _) = cluster.get_replica(0).get_history().unwrap();
-    *witness.0.lock() = history.get_last_position();
+    *witness.checkpoint.lock() = history.get_last_position();
     deployment.start_voters(&[0, 1, 2]).await;
     let cluster = &mut deployment.cluster;
     cluster.commit_commands(0, 5, 100).await;

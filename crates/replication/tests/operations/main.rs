@@ -15,3 +15,4 @@ mod service;
 mod stolen_keys;
 #[path = "../support/mod.rs"]
 mod support;
+mod witness;

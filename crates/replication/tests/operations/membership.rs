@@ -1,18 +1,16 @@
 //! Adding, removing and replacing replicas.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use frostproof_replication::{
-    Error, GateState, History, StateMachine, WitnessObjection, Witnesses,
-};
+use frostproof_replication::{Error, GateState, StateMachine};
 use tokio_util::sync::CancellationToken;
 
 use crate::cluster::{Cluster, PartitionConnector, limit_duration, wait_until};
 use crate::dead_peer::expect_declaration;
 use crate::deployment::{Deployment, has_mismatch};
 use crate::support::get_node_name;
+use crate::witness::TestWitness;
 
 #[tokio::test]
 async fn cluster_grows_shrinks_and_replaces_every_member_under_load() {
@@ -57,46 +55,19 @@ async fn status_does_not_list_a_learner_as_a_voter() {
     assert_eq!(*voter_keys, [deployment.machines[0].public_key]);
 }
 
-/// Starts a partition at the last check before a promotion.
-#[derive(Debug)]
-struct PartitioningWitness {
-    is_armed: AtomicBool,
-    partition: CancellationToken,
-}
-
-impl Witnesses for PartitioningWitness {
-    fn check_cold_start(&self, _: &History, _: u64) -> Result<(), WitnessObjection> {
-        Ok(())
-    }
-
-    fn get_reported_incarnation(&self) -> Result<u64, String> {
-        Ok(0)
-    }
-
-    fn has_member_checkpoints(&self) -> bool {
-        false
-    }
-
-    fn is_witnessed(&self, _: &History, _: u64) -> bool {
-        let is_armed = self.is_armed.load(Ordering::Relaxed);
-        if is_armed {
-            self.partition.cancel();
-        }
-        is_armed
-    }
-}
-
 #[tokio::test]
 async fn status_lists_only_committed_voters() {
     let mut deployment = Deployment::launch(2, &[0]).await;
-    let partition = CancellationToken::new();
-    let witness = Arc::new(PartitioningWitness {
-        is_armed: AtomicBool::new(false),
-        partition: partition.clone(),
-    });
+    let witness = Arc::<TestWitness>::default();
+    let store_checkpoint = |cluster: &Cluster| {
+        let (history, _) = cluster.get_replica(0).get_history().unwrap();
+        *witness.checkpoint.lock() = history.get_last_position();
+        witness.checkpoint.lock().is_some()
+    };
+    wait_until("a term id", || store_checkpoint(&deployment.cluster)).await;
     let connector = PartitionConnector {
         addresses: vec![deployment.machines[1].address.clone()],
-        partition,
+        partition: witness.promotion.clone(),
     };
     let cluster = &mut deployment.cluster;
     cluster.crash_node(0).await;
@@ -113,7 +84,7 @@ async fn status_lists_only_committed_voters() {
     // The learner has then acknowledged the last membership.
     cluster.commit_commands(1, 5, 100).await;
 
-    witness.is_armed.store(true, Ordering::Relaxed);
+    wait_until("a term id", || store_checkpoint(cluster)).await;
     wait_until("the promotion's entry", || {
         cluster.get_status(0).voter_keys.len() == 2
     })

@@ -261,3 +261,25 @@ async fn crashed_leader_is_replaced_before_its_lease_ends() {
     cluster.commit_commands(1, 5, 100).await;
     cluster.assert_nothing_lost().await;
 }
+
+#[tokio::test]
+async fn entry_digests_agree_on_all_replicas_and_after_a_restart_and_follow_the_commands() {
+    let mut cluster = Cluster::launch(3).await;
+    cluster.commit_commands(0, 20, 100).await;
+    cluster.assert_nothing_lost().await;
+    let (history, last_index) = cluster.get_replica(0).get_history().unwrap();
+    let list_digests = |cluster: &Cluster, index: usize| {
+        let digests = cluster.get_replica(index).get_entry_digests();
+        Vec::from_iter(
+            (last_index - 2..=last_index).filter_map(|index| digests.find_digest(&history, index)),
+        )
+    };
+    let expected = list_digests(&cluster, 0);
+    assert_eq!(expected.len(), 3);
+    assert!(expected[0] != expected[1] && expected[1] != expected[2]);
+    cluster.crash_all().await;
+    cluster.start_all().await;
+    for index in 0..3 {
+        assert_eq!(list_digests(&cluster, index), expected, "replica {index}");
+    }
+}

@@ -3,13 +3,19 @@
 use std::{fs, future::pending};
 
 use anyhow::Result;
+use borsh::BorshDeserialize;
 use frostproof::cluster::{NodeRole, Supervisor};
 use frostproof_client::{Client, ClientOptions};
-use frostproof_gateway::{declare_lost, restore_backup, skip_witnesses};
+use frostproof_gateway::{declare_lost, restore_backup, skip_witnesses, write_backup};
 use frostproof_lab::{
     directory::{NodeSettings, Topology},
     harness::{WAIT_TIMEOUT, wait_until},
 };
+use frostproof_protocol::{
+    Hash, Signed,
+    wire::{CheckpointIndex, CheckpointSet, WitnessMessage, decode_message, encode_message},
+};
+use frostproof_provision::load_signing_key;
 use serde_json::json;
 
 use super::{
@@ -295,4 +301,70 @@ async fn emptied_gateway_rejoins_after_both_of_its_first_peers_were_rekeyed() ->
     cluster.wipe_node(GATEWAYS[0])?;
     cluster.restart_node(GATEWAYS[0])?;
     cluster.wait_until_ready().await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restored_gateway_admits_no_former_peer_until_a_witness_has_reported() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let (config, source) = (
+        load_config(&cluster, GATEWAYS[0]),
+        cluster.cluster.directory.join("backup"),
+    );
+    write_backup(&config, &source).await?;
+    kill_nodes(&cluster, &list_witnesses(&cluster));
+    for name in GATEWAYS {
+        cluster.kill_node(name)?;
+        cluster.wipe_node(name)?;
+    }
+    restore_backup(&config, &source).await?;
+    // The wait outlasts a restart.
+    for _ in 0..2 {
+        start_blocked_gateways(&cluster, &GATEWAYS[..1], "since the restore").await;
+    }
+    // The holder of a stolen key would not wait for the witnesses either.
+    start_blocked_gateways(&cluster, &GATEWAYS[1..], "CertificateUnknown").await;
+    wait_for_log_line(&cluster, GATEWAYS[1], "waiting for peer gateway-0").await?;
+
+    restart_nodes(&cluster, &list_witnesses(&cluster));
+    cluster.wait_until_ready().await
+}
+
+/// Processes cannot be rolled back, so the test makes the checkpoint that their first run would have
+/// signed: the same term id and index, with the digest of other entries.
+#[tokio::test(flavor = "multi_thread")]
+async fn gateway_stops_at_a_checkpoint_of_other_entries_in_its_own_term() -> Result<()> {
+    let topology = Topology {
+        gateways: 1,
+        ..Topology::default()
+    };
+    let cluster = TestCluster::start_with(&topology, NodeSettings::new(), json!([])).await;
+    wait_for_checkpoints(&cluster, &cluster.client).await;
+    let coordinator = cluster.cluster.get_node("coordinator-0")?;
+    cluster.kill_node(&coordinator.name)?;
+    let paths = ["checkpoints.0", "checkpoints.1"].map(|name| coordinator.data_dir.join(name));
+    let (_, content) = <(Hash, Vec<u8>)>::deserialize(&mut &fs::read(&paths[0])?[..])?;
+    let (version, sequence, mut checkpoints): (u8, u64, CheckpointSet) = decode_message(&content)?;
+    let WitnessMessage::Report(mut records) = checkpoints.build_report() else {
+        panic!("expected a report")
+    };
+    let mut record = records.remove(0);
+    let mut checkpoint = record.checkpoint.body;
+    let position = CheckpointIndex::decode(checkpoint.index);
+    let other_digest = (0..2).find(|digest| position.contradicts_digest(*digest));
+    assert!(other_digest.is_some(), "the checkpoint has no digest");
+    checkpoint.index = CheckpointIndex::new(position.index, other_digest).encode();
+    let gateway_key = load_signing_key(&load_config(&cluster, GATEWAYS[0]).key_file)?;
+    record.checkpoint = Signed::sign(checkpoint, &gateway_key);
+    checkpoints.insert_record(record);
+    let content = encode_message(&(version, sequence, checkpoints));
+    fs::write(
+        &paths[0],
+        encode_message(&(Hash::digest(&content), &content[..])),
+    )?;
+    fs::remove_file(&paths[1])?;
+
+    cluster.restart_node(&coordinator.name)?;
+    wait_for_log_line(&cluster, GATEWAYS[0], "rolled back: coordinator-0 holds").await?;
+    start_blocked_gateways(&cluster, &GATEWAYS[..1], VETO_TEXT).await;
+    Ok(())
 }
