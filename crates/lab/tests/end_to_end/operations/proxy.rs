@@ -3,7 +3,7 @@
 use std::{
     fs,
     net::TcpListener,
-    os::{fd::OwnedFd, unix::fs::PermissionsExt},
+    os::fd::OwnedFd,
     path::{Path, PathBuf},
     process::{Child, Command},
     time::{Duration, Instant},
@@ -30,7 +30,6 @@ pub struct Proxy {
     process: Child,
     /// With the path prefix.
     pub url: String,
-    _socket_directory: tempfile::TempDir,
 }
 
 impl Proxy {
@@ -43,11 +42,7 @@ impl Proxy {
     }
 
     fn start_with_config(directory: &Path, gateway_urls: &[String], config_file: &Path) -> Self {
-        // HAProxy's user may be unable to enter `directory`.
-        let socket_directory = (tempfile::Builder::new()
-            .permissions(fs::Permissions::from_mode(0o711)))
-        .tempdir_in("/tmp")
-        .unwrap();
+        // A machine with only HAProxy's program has no user `haproxy`.
         let [user, group] = ["-un", "-gn"].map(|option| {
             let other_user = rustix::process::geteuid().is_root().then_some("nobody");
             let output = Command::new("id").arg(option).args(other_user).output();
@@ -78,20 +73,13 @@ impl Proxy {
             .env("FROSTPROOF_LISTEN", "fd@0")
             .env("FROSTPROOF_CERTIFICATE", &certificate_file)
             .env("FROSTPROOF_PATH_PREFIX", PATH_PREFIX)
-            .env(
-                "FROSTPROOF_SOCKET",
-                socket_directory.path().join("proxy.sock"),
-            )
+            .env("FROSTPROOF_SOCKET", get_path("proxy.sock"))
             .envs(addresses)
             .stdin(OwnedFd::from(listener))
             .stderr(fs::File::create(get_path("proxy.log")).unwrap())
             .spawn()
             .unwrap();
-        Self {
-            process,
-            url,
-            _socket_directory: socket_directory,
-        }
+        Self { process, url }
     }
 }
 
