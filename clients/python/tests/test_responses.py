@@ -17,6 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from frostproof import (
     Client,
     ClientTimeoutError,
+    IdTokenError,
     IncompleteListError,
     InvalidResponseError,
     InvalidSignatureError,
@@ -24,6 +25,7 @@ from frostproof import (
     RejectedError,
     SignRequest,
 )
+from frostproof._gateways import Gateways
 
 GROUP_KEY = Ed25519PrivateKey.generate()
 REQUEST = SignRequest("group-0", RawStatement(b"release"))
@@ -539,9 +541,12 @@ def test_timeout_blames_no_gateway_for_a_request_that_was_not_sent(start_server,
     assert error.cause == "the timeout expired before the call was sent"
 
 
+@pytest.mark.parametrize("has_coordinator", [True, False])
 def test_iterator_passes_a_group_that_cannot_sign_only_if_later_requests_wait(
-    start_server, monkeypatch
+    start_server, monkeypatch, has_coordinator
 ):
+    status = SimpleNamespace(has_coordinator_report=has_coordinator)
+    monkeypatch.setattr("frostproof.Client.get_status", lambda _: status)
     monkeypatch.setattr("frostproof._pipeline.BACKFILL_POLL_SECONDS", 0)
     monkeypatch.setattr("frostproof._pipeline._MAX_BLOCK_REQUEST_COUNT", 1)
     monkeypatch.setattr("frostproof._pipeline.MAX_RUNNING_BLOCK_COUNT", 1)
@@ -550,7 +555,7 @@ def test_iterator_passes_a_group_that_cannot_sign_only_if_later_requests_wait(
     url = f"http://127.0.0.1:{server.server_port}"
     with Client(url, pinned_keys={"group-0": bytes(32)}) as client:
         [(_, first), (_, last)] = client.sign_in_order([REQUEST] * 2, timeout_seconds=3)
-    assert "cannot sign" in str(first)
+    assert ("cannot sign" if has_coordinator else "status 429") in str(first)
     assert "status 429" in str(last)
 
 
@@ -562,6 +567,8 @@ def test_known_issue_k21_group_that_is_known_to_be_stalled_shares_calls_with_oth
     monkeypatch.setattr("frostproof._pipeline.BACKFILL_POLL_SECONDS", 0)
     monkeypatch.setattr("frostproof._pipeline._MAX_BLOCK_REQUEST_COUNT", 2)
     monkeypatch.setattr("frostproof._pipeline.MAX_RUNNING_BLOCK_COUNT", 1)
+    status = SimpleNamespace(has_coordinator_report=True)
+    monkeypatch.setattr("frostproof.Client.get_status", lambda _: status)
     monkeypatch.setattr(
         "frostproof.Client.get_group", lambda _, group: SimpleNamespace(can_sign=group != "stalled")
     )
@@ -614,3 +621,36 @@ def test_listing_yields_later_pages_before_it_raises_for_lost_requests(start_ser
         with pytest.raises(IncompleteListError) as error:
             next(requests)
     assert error.value.lost_ids == ["1" * 32]
+
+
+def test_refused_id_token_keeps_the_id_of_an_acknowledged_request(start_server, monkeypatch):
+    server = start_server(create_signed_response(state="pending"))
+    execute_call = Gateways.execute_call
+
+    def refuse_later_calls(*arguments, **options):
+        if server.calls:
+            raise IdTokenError("the provider answered 403")
+        return execute_call(*arguments, **options)
+
+    monkeypatch.setattr(Gateways, "execute_call", refuse_later_calls)
+    with pytest.raises(ClientTimeoutError) as error:
+        sign_request(server)
+    assert error.value.request_id == "0" * 32
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue K32")
+def test_known_issue_k32_iterator_submits_nothing_while_it_waits_for_its_input(start_server):
+    server = start_server(create_signed_response(), create_signed_response())
+    submitted_counts = []
+
+    def iterate_requests():
+        yield REQUEST
+        deadline = time.monotonic() + 3
+        while not server.calls and time.monotonic() < deadline:
+            time.sleep(0.01)
+        submitted_counts.append(len(server.calls))
+
+    pinned_keys = {"group-0": GROUP_KEY.public_key().public_bytes_raw()}
+    with Client(f"http://127.0.0.1:{server.server_port}", pinned_keys=pinned_keys) as client:
+        list(client.sign_in_order(iterate_requests(), timeout_seconds=60))
+    assert submitted_counts == [1]

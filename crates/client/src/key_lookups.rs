@@ -62,6 +62,14 @@ impl<'a> KeyLookups<'a> {
     }
 }
 
+impl Client {
+    /// As [`Client::get_group_key`], for a caller that is about to sign. It waits for a gateway as
+    /// long as the signing call would.
+    pub async fn wait_for_group_key(&self, group: &Name, timeout: Duration) -> KeyResult {
+        fetch_key(self, group, compute_deadline(timeout)).await
+    }
+}
+
 /// Gives its permit to the next group after each look-up timeout.
 async fn fetch_key(client: &Client, group: &Name, deadline: Instant) -> KeyResult {
     loop {

@@ -148,7 +148,7 @@ impl Client {
                 let groups: BTreeSet<_> = (requests.iter().zip(lock(&results).iter()))
                     .filter_map(|(request, result)| result.is_none().then_some(&request.group))
                     .collect();
-                if !self.can_any_group_sign(&groups).await {
+                if !self.can_any_group_sign(&groups).await && !self.lacks_coordinator().await {
                     return lock(&window.stalled_groups).extend(groups.into_iter().cloned());
                 }
             }
@@ -160,11 +160,20 @@ impl Client {
         let results = std::mem::take(&mut *lock(&results));
         let create_timeout = |group: &Name| Error::Timeout {
             id: None,
-            cause: format!("the group {group} cannot sign now, and later requests were waiting"),
+            cause: format!(
+                "the group {group} cannot sign now, and later requests were waiting; the request may be stored"
+            ),
         };
         (results.into_iter().zip(requests))
             .map(|(result, request)| result.unwrap_or_else(|| Err(create_timeout(&request.group))))
             .collect()
+    }
+
+    /// No later request could be signed either, so passing a block would only discard the input.
+    async fn lacks_coordinator(&self) -> bool {
+        (self.get_status().await).is_ok_and(|status| {
+            status.other_fields.get("has_coordinator_report") == Some(&false.into())
+        })
     }
 
     /// A group whose state is unknown counts as able to sign.

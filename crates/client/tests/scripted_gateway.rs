@@ -840,8 +840,11 @@ async fn stalled_group_yields_to_the_later_groups_of_a_batch() {
 }
 
 /// Its group `stalled` cannot sign.
-async fn create_client_with_stalled_group() -> (Arc<Client>, CallLog) {
-    let (url, log) = start_gateway(|call, _| {
+async fn create_client_with_stalled_group(has_coordinator: bool) -> (Arc<Client>, CallLog) {
+    let (url, log) = start_gateway(move |call, _| {
+        if call.uri.path() == "/v1/status" {
+            return Json(json!({"has_coordinator_report": has_coordinator})).into_response();
+        }
         // The client looks up each group that has an unanswered request, so `group-0` too.
         if let Some(group) = call.uri.path().strip_prefix("/v1/groups/") {
             let can_sign = group != "stalled";
@@ -868,7 +871,7 @@ async fn create_client_with_stalled_group() -> (Arc<Client>, CallLog) {
 
 #[tokio::test]
 async fn lines_of_a_group_that_is_known_to_be_stalled_share_no_call_with_others() {
-    let (client, log) = create_client_with_stalled_group().await;
+    let (client, log) = create_client_with_stalled_group(true).await;
     // Each block of 1,000 has one request of each group. 32 blocks run before the stall is known.
     let requests = stream::iter(0..).map(|index: usize| {
         let mut request = create_request("a");
@@ -896,7 +899,7 @@ async fn lines_of_a_group_that_is_known_to_be_stalled_share_no_call_with_others(
 
 #[tokio::test]
 async fn endless_sequence_is_read_within_a_window_and_passes_a_group_that_cannot_sign() {
-    let (client, _) = create_client_with_stalled_group().await;
+    let (client, _) = create_client_with_stalled_group(true).await;
     let read_count = AtomicUsize::new(0);
     let requests = stream::repeat_with(|| {
         let mut request = create_request("a");
@@ -1033,5 +1036,33 @@ async fn end_of_the_event_feed_is_resolved_without_a_wait() {
         client.list_events(Some(cursor), true).await.unwrap();
         let uri = log.lock().unwrap().last().unwrap().uri.to_string();
         assert_eq!(uri.contains("wait="), expects_wait, "{uri}");
+    }
+}
+
+#[tokio::test]
+async fn endless_sequence_discards_no_request_while_no_coordinator_runs() {
+    let (client, log) = create_client_with_stalled_group(false).await;
+    // One request in each block of 1,000.
+    let requests = stream::iter(0..).map(|index: usize| {
+        let mut request = create_request("a");
+        request.group = "stalled".parse().unwrap();
+        index.is_multiple_of(1000).then_some(request).ok_or(())
+    });
+    let mut results = std::pin::pin!(client.sign_in_order(requests, TIMEOUT));
+    let count_checks = || {
+        let log = log.lock().unwrap();
+        (log.iter())
+            .filter(|call| call.uri.path() == "/v1/groups/stalled")
+            .count()
+    };
+    // Each of the 32 running blocks checks the group once a second.
+    let wait_for_checks = async {
+        while count_checks() < 100 {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::select! {
+        result = results.next() => panic!("{:?}", result.unwrap().unwrap().1),
+        () = wait_for_checks => {}
     }
 }

@@ -10,6 +10,7 @@ from ._errors import (
     CertificateError,
     ClientTimeoutError,
     FrostproofError,
+    IdTokenError,
     InvalidResponseError,
     RejectedError,
     mark_possibly_stored,
@@ -296,7 +297,9 @@ def _convert_call_error(item: _Item, error: FrostproofError) -> FrostproofError:
     if isinstance(error, ClientTimeoutError):
         return ClientTimeoutError(item.timeout_cause or error.cause, item.acknowledged_id)
     # The request can be signed although a later call is rejected, as when the token expires.
-    if item.acknowledged_id is not None and isinstance(error, RejectedError | CertificateError):
+    if item.acknowledged_id is not None and isinstance(
+        error, RejectedError | CertificateError | IdTokenError
+    ):
         cause = f"request {item.acknowledged_id} was acknowledged, but has no result yet ({error})"
         return ClientTimeoutError(cause, item.acknowledged_id)
     return mark_possibly_stored(error) if item.may_be_stored else error

@@ -149,9 +149,15 @@ class Client:
         )
 
     def _can_group_sign(self, group: str) -> bool:
-        """A group whose state is unknown counts as able to sign."""
+        """A group whose state is unknown counts as able to sign.
+
+        So does each group while no coordinator runs, since no later request could be signed either.
+        """
         try:
-            return self.get_group(group).can_sign is not False
+            return (
+                self.get_group(group).can_sign is not False
+                or self.get_status().has_coordinator_report is False
+            )
         except FrostproofError:
             return True
 

@@ -150,6 +150,7 @@ class ClusterStatus(ResponseBody):
     pending_request_count: int
     signed_request_count: int
     refused_request_count: int
+    has_coordinator_report: bool | None = None
     cluster: dict[str, Any] | None = None
 
 

@@ -115,7 +115,8 @@ impl Arguments {
             .iter()
             .map(|file| FileReport::new(file.path))
             .collect();
-        match group_client.client.get_group_key(group).await {
+        let timeout = self.connection.get_signing_timeout();
+        match group_client.client.wait_for_group_key(group, timeout).await {
             Ok(key) => {
                 (self.sign_files(&group_client, &key, &predicate, &files, &mut reports)).await
             }

@@ -173,3 +173,30 @@ fn proxy_variable_applies_despite_white_space() {
     process.wait().unwrap();
     assert!(!is_direct);
 }
+
+/// The look-up of the key would otherwise end after the 15 s of other look-ups.
+#[test]
+fn key_lookup_of_a_signing_command_outlasts_an_outage() {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        let mut first_call_at = None;
+        for mut stream in listener.incoming().flatten() {
+            let outage = (first_call_at.get_or_insert_with(std::time::Instant::now)).elapsed();
+            let status = if outage.as_secs() < 17 { 503 } else { 404 };
+            let _ = std::io::Read::read(&mut stream, &mut [0; 4096]);
+            let body = format!(r#"{{"status":{status},"code":"code_{status}","detail":""}}"#);
+            let response = format!("HTTP/1.1 {status} X\r\nConnection: close\r\n\r\n{body}");
+            let _ = std::io::Write::write_all(&mut stream, response.as_bytes());
+        }
+    });
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("file"), "content").unwrap();
+    let output = std::process::Command::new(env!("CARGO_BIN_EXE_frostproof"))
+        .args(["sign", "--group", "group-0", "file"])
+        .envs([("FROSTPROOF_URL", &*url), ("FROSTPROOF_TOKEN", "token")])
+        .current_dir(&directory)
+        .output()
+        .unwrap();
+    assert_contains(&String::from_utf8_lossy(&output.stderr), "code_404");
+}

@@ -35,6 +35,17 @@ fn create_github_job(harness: &Harness, server: &IssuerServer, arguments: &str) 
     command
 }
 
+#[test]
+fn refused_token_request_stops_a_list_and_names_its_line() {
+    let (harness, server) = (Harness::start_default(), IssuerServer::start());
+    let line =
+        json!({"group": "group-0", "name": "a", "digest": format!("sha256:{}", "ab".repeat(32))});
+    std::fs::write(harness.get_path("list"), format!("{line}\n")).unwrap();
+    let mut command = create_github_job(&harness, &server, "sign --from list");
+    command.env("ACTIONS_ID_TOKEN_REQUEST_TOKEN", "wrong");
+    assert_job_result(&mut command, 1, "--start-line 1.");
+}
+
 #[track_caller]
 fn assert_job_result(command: &mut Command, expected_status: i32, expected_text: &str) {
     let output = command.output().unwrap();

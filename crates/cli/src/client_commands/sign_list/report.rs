@@ -97,9 +97,10 @@ impl Report {
 
     fn check_error(&mut self, line: &Line, error: &Error) {
         let stop_cause = match error {
-            Error::Rejected(Problem { status: 401, .. }) | Error::Certificate(_) => {
-                Some(error.to_string())
-            }
+            // `Configuration` is also a CI provider's refusal to renew the ID token.
+            Error::Rejected(Problem { status: 401, .. })
+            | Error::Certificate(_)
+            | Error::Configuration(_) => Some(error.to_string()),
             Error::Timeout { .. } => (self.signed_at.elapsed() >= self.timeout)
                 .then(|| format!("no line was signed for {} s", self.timeout.as_secs())),
             _ => return,

@@ -71,10 +71,14 @@ impl GroupSigner {
             connection,
         } = SignOptions::parse_from(words);
         let group_client = GroupClient::new(&group, &key_pin, &request, &connection)?;
+        let timeout = connection.get_signing_timeout();
         Ok(Self {
-            group_key: group_client.client.get_group_key(&group).await?,
+            group_key: group_client
+                .client
+                .wait_for_group_key(&group, timeout)
+                .await?,
             group_client,
-            timeout: connection.get_signing_timeout(),
+            timeout,
         })
     }
 
