@@ -201,13 +201,15 @@ async fn lost_segment_of_the_only_gateway_stops_no_command_and_is_repaired_witho
         "{status}: {body}"
     );
     cluster.client.set_retention(Some(1)).await?;
-    wait_for_log(&cluster, name, "retention cannot pass this damage").await?;
-    (cluster
-        .client
-        .submit(&create_request("group-0", "later"), WAIT_TIMEOUT))
-    .await?;
-    let log = cluster.read_log(name)?;
-    ensure!(!log.contains("applying no command"), "{log}");
+    // The verification runs two ticks ahead of the deletion, and repeats after a growing delay.
+    let is_deletion_overdue = async || {
+        let log = cluster.read_log(name)?;
+        ensure!(!log.contains("applying no command"), "{log}");
+        Ok((log.matches("retention cannot pass this damage").count() >= 5).then_some(()))
+    };
+    wait_until("the deletion is overdue", is_deletion_overdue).await?;
+    let request = create_request("group-0", "later");
+    cluster.client.submit(&request, WAIT_TIMEOUT).await?;
 
     // Without the term index, every command needs the segment.
     stop_gateway().await?;
