@@ -8,6 +8,7 @@
 
 **Fix.** `check_unambiguous` covers every key that a verifier reads, repeated algorithms, and each JSON object with a list of subjects that the index cannot read although Go can, as with a null name, a lone surrogate or an unknown `_type`.
 The first version left out the last, and a second independent check showed that cosign accepts it. That check also found that a minisign comment without text is a file's signature that no search finds, so it is rejected too.
+A third found that Python reads statements with `NaN`, a byte order mark or in UTF-16. Matching each parser's leniency was the wrong approach, so any malformed object is now rejected.
 The gateway answers 400, each member declines whatever its policy, and `verify` fails. The index's parser only notes the new kinds, since its result is part of the segments' format.
 
 A member declines with `name_not_allowed`, because gateways of earlier releases cannot decode a new reason, and a transient decline would leave the request pending for a day.

@@ -196,10 +196,11 @@ impl Authenticator {
         })
     }
 
-    /// Replaces the response to a read with 401 if its token is no longer valid. The store applies in
+    /// Replaces the response to a read with 401 if its token has been revoked. The store applies in
     /// order, so a response that passes holds nothing that was committed after a revocation.
     ///
-    /// A waiting call keeps its 202, which withholds the outcome of a request that it read in time.
+    /// A waiting call keeps its 202, which withholds the outcome of a request that it read in time. It
+    /// gets its result after the token's expiry, so that is not checked.
     pub async fn guard_read<F: Future<Output = Response>>(
         &self,
         mut request: Request,
@@ -212,9 +213,9 @@ impl Authenticator {
         let response = handle(request).await;
         let token_hash = (token.and_then(|token| token.0.get().copied()))
             .filter(|_| response.status() != StatusCode::ACCEPTED);
-        match token_hash.map(|token_hash| self.check_token(&token_hash)) {
-            Some(Err(problem)) => problem.into_response(),
-            _ => response,
+        match token_hash.is_some_and(|token_hash| self.reader.get_token(&token_hash).is_none()) {
+            true => Problem::from_revoked_token().into_response(),
+            false => response,
         }
     }
 

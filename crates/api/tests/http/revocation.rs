@@ -242,3 +242,33 @@ async fn queued_list_shows_no_request_that_follows_the_revocation_of_its_token()
     let texts = calls.join_all().await.into_iter().flatten();
     assert_eq!(texts.filter(|text| text.contains("later-key")).count(), 0);
 }
+
+#[tokio::test]
+async fn waiting_read_gets_its_result_after_the_expiry_of_its_token() {
+    let (cluster, leader, _) = Cluster::start(Default::default()).await;
+    let body = create_dsse_body("release");
+    // A call that arrives after the expiry gets 401 before the signature, and is repeated with a longer lifetime.
+    for lifetime_seconds in [2, 4, 8, 16, 32] {
+        let key = lifetime_seconds.to_string();
+        let request = leader.client.submit_request("group-0", &key, &body, 0);
+        let request = request.await.expect_status(202);
+        let limits = json!({"expires_in_seconds": lifetime_seconds});
+        let (client, _) = issue_token(&leader.client, limits).await;
+        let path = format!("/v1/requests/{}?wait=300", get_id(&request));
+        let mut call = std::pin::pin!(client.get(&path));
+        let wait_for_expiry = async {
+            while client.get("/v1/requests").await.status != 401 {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+            tokio::time::sleep(Duration::from_millis(250 * lifetime_seconds)).await;
+        };
+        tokio::select! {
+            _ = &mut call => continue,
+            () = wait_for_expiry => {}
+        }
+        cluster.sign_request(get_id(&request));
+        call.await.expect_status(200);
+        return;
+    }
+    panic!("no call arrived before the expiry of its token");
+}

@@ -221,12 +221,15 @@ impl<'de> Visitor<'de> for SubjectVisitor<'_, '_> {
     }
 }
 
-/// Returns whether a parser as lenient as Go's finds a list of subjects. That replaces invalid UTF-8 and
-/// lone surrogates.
+/// Returns whether a lenient parser could find a list of subjects. Go's replaces invalid UTF-8 and lone
+/// surrogates. Python's also takes `NaN`, a byte order mark and UTF-16, so any malformed object counts.
 fn has_subject_list(payload: &[u8]) -> bool {
     let text = String::from_utf8_lossy(payload);
     let mut deserializer = serde_json::Deserializer::from_str(&text);
-    (deserializer.deserialize_map(SubjectListSearch)).is_ok_and(|is_found| is_found)
+    (deserializer.deserialize_map(SubjectListSearch)).unwrap_or_else(|_| {
+        let is_padding = |byte: &&u8| b"\0\t\n\r \xef\xbb\xbf\xfe\xff".contains(byte);
+        payload.iter().find(|byte| !is_padding(byte)) == Some(&b'{')
+    })
 }
 
 struct SubjectListSearch;

@@ -97,8 +97,8 @@ fn ambiguous_statement_fails_the_check_and_does_not_verify() {
     let other_fields = r#""predicate_type":"a:1","predicate":{"Name":"\ud800","x":1e999,"x":0}"#;
     let statement = create_in_toto(&format!("{subject},{other_fields}"));
     assert_eq!(sign_statement(&statement)().unwrap(), NameCheck::Matched);
-    // In-toto's links have this payload type and no subjects, and a payload need not be JSON.
-    for fields in [r#""materials":{}"#, r#""subject":"a""#, "]"] {
+    // In-toto's links have this payload type and no subjects.
+    for fields in [r#""materials":{}"#, r#""subject":"a""#] {
         assert_eq!(check_unambiguous(&create_in_toto(fields)), Ok(()));
     }
 }
@@ -115,6 +115,27 @@ fn statement_whose_file_no_search_would_find_fails_the_check() {
         };
         let message = check_unambiguous(&statement).unwrap_err().to_string();
         assert!(message.contains("_type"), "{message}");
+    }
+    let text =
+        r#"{"_type":"https://in-toto.io/Statement/v1","subject":[{"name":"a"}],"predicate":0}"#;
+    for (payload, is_ambiguous) in [
+        (text.replace(":0", ":NaN").into_bytes(), true),
+        (format!("\u{feff}{text}").into_bytes(), true),
+        (
+            text.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+            true,
+        ),
+        (b"not JSON".to_vec(), false),
+    ] {
+        let statement = Statement::Dsse {
+            payload_type: IN_TOTO_PAYLOAD_TYPE.to_owned(),
+            payload: payload.into(),
+        };
+        assert_eq!(
+            check_unambiguous(&statement).is_err(),
+            is_ambiguous,
+            "{statement:?}"
+        );
     }
     let check_comment = |comment: &str| {
         check_unambiguous(&Statement::Minisign(MinisignStatement::Comment {
