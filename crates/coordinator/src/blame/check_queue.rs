@@ -75,6 +75,10 @@ impl CheckQueue {
         }
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.entries.is_empty() && !self.is_running
+    }
+
     pub fn get_total_cost(&self) -> Cost {
         self.total_cost
     }

@@ -95,6 +95,11 @@ impl Transcripts {
         MemberMask::from_iter(reports.into_iter().flatten().map(|(_, member)| *member))
     }
 
+    /// Returns whether the leader has acknowledged every transcript.
+    pub fn is_empty(&self) -> bool {
+        self.transcripts.is_empty()
+    }
+
     /// Returns the cost of the transcripts that wait for the window.
     pub fn get_total_cost(&self) -> Cost {
         self.queues.iter().map(FairQueue::get_total_cost).sum()
@@ -161,11 +166,16 @@ impl Transcripts {
 
     pub fn handle_timeout(&mut self, now: Duration) {
         while self.recent_reports.pop_expired(now).is_some() {}
-        while let Some(package_hash) = self.deferred.pop_expired(now) {
+        self.queue_deferred(now);
+        self.requeue_in_flight(now);
+    }
+
+    /// Queues the transcripts that are deferred to `until` at the latest.
+    pub fn queue_deferred(&mut self, until: Duration) {
+        while let Some(package_hash) = self.deferred.pop_expired(until) {
             let transcript = self.transcripts.remove(&package_hash);
             self.queue_transcript(transcript.expect("a timer has its transcript"));
         }
-        self.requeue_in_flight(now);
     }
 
     pub fn handle_new_leader(&mut self) {

@@ -170,6 +170,7 @@ impl Coordinator {
             let margin = self.signers.get_timeout_margin(TrafficClass::Single);
             let deferred_until = (self.attempts)
                 .find_better_proof_deadline(package.round_id.counter, member)
+                .filter(|_| self.stop_deadline.is_none())
                 .map(|deadline| (deadline.max(now) + margin).min(now + MAX_REPORT_DELAY));
             (self.transcripts).add_envelope(now, prepared, (member, envelope), deferred_until);
             let case_id = conviction.0.get_proof_hash();

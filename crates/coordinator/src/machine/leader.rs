@@ -171,7 +171,9 @@ impl Coordinator {
             && !self.identity.is_banned
             && self.stop_deadline.is_none();
         gateways.send_status(now, signers.get_ready_count() * u32::from(is_working));
-        if let Some(deadline) = self.stop_deadline.as_mut().filter(|_| requests.len() == 0) {
+        // An invalid share that this process holds is known nowhere else (P4).
+        let is_idle = requests.len() == 0 && self.checks.is_idle() && self.transcripts.is_empty();
+        if let Some(deadline) = self.stop_deadline.as_mut().filter(|_| is_idle) {
             *deadline = gateways.get_next_status_time().min(*deadline);
         }
         if gateways.is_handover_expired(now) {

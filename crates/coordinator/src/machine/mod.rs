@@ -176,10 +176,13 @@ impl Coordinator {
     /// Reports no signers from now on, so the leader moves its requests while they still run here.
     pub fn handle_shutdown(&mut self, now: Duration) {
         self.stop_deadline = Some(now + MAX_MEASURED_TIMEOUT);
+        self.transcripts.queue_deferred(Duration::MAX);
+        self.start_blame_work(now);
         self.send_status(now);
     }
 
-    /// Returns when the process may end after [`Self::handle_shutdown`]: once its last result has left.
+    /// Returns when the process may end after [`Self::handle_shutdown`]: once its last result has left,
+    /// and the leader has acknowledged each invalid share.
     pub fn get_stop_deadline(&self) -> Option<Duration> {
         self.stop_deadline
     }

@@ -539,3 +539,18 @@ fn reports_a_cheater_without_delay_while_many_attempts_stall() {
     let max_delay = delays.iter().max().unwrap();
     assert!(*max_delay < ms(200), "{max_delay:?}");
 }
+
+#[test]
+fn stopping_process_waits_for_the_acknowledgement_of_an_invalid_share() {
+    let mut network = start_network();
+    network.set_behavior(0..1, Behavior::InvalidShare);
+    network.sign_request();
+    network.coordinators[0].handle_shutdown(network.now);
+    let has_stopped =
+        |network: &Network| network.coordinators[0].get_stop_deadline() <= Some(network.now);
+    network.run_for(ms(500));
+    assert!(!has_stopped(&network));
+    acknowledge_transcripts(&mut network);
+    network.run_for(ms(100));
+    assert!(has_stopped(&network));
+}
