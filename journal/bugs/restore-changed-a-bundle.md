@@ -13,6 +13,9 @@
 **Fix.** Such a member stays silent, and returns that bundle next. It still reports an equivocation. A restarted signer knows only the ids of its bundles, so a case makes it load the unlisted ones, and it answers the case's repetition.
 If the honest members hold the bundle, the others are too few for a second one.
 
+**Result.** With 15 signers, three gateways and a backup with 60 open cases, four restores of release 0.4.0 changed 54, 23, 0 and 18 ids, and four with the fix none.
+In every second restore the signers had restarted. A first attempt, which started one gateway 8 s before the others, did not show the race.
+
 **What no fix covers.** f + 1 members may lack the bundle, as after losing their disks, while no holder gets through within the objection timeout. The leader cannot tell that from a first offence beside offline members, in which P4 requires the exclusion.
 
 **Cost.** After a restore, a restarted signer answers its first cases about 1 s later, or 3 s if a bundle is unreadable.
