@@ -71,6 +71,8 @@ class Checker:
                 self.calls_by_key[call["key"]].append(call)
         self.origin: float = self.calls[0]["start"]
         self.load_spans = read_load_spans(directory / "history.jsonl", options.untimed_group)
+        # The backup holds every outcome that a client had received by this time.
+        self.min_backup_unix_s = math.inf
         self.check_counts: collections.Counter[str] = collections.Counter()
         self.violations: dict[str, list[object]] = collections.defaultdict(list)
 
@@ -124,9 +126,17 @@ class Checker:
                 "group_below_threshold": exclusion_count >= 6,
                 "group_retired": first["group"] == self.options.retired_group,
                 "policy_declined": first["group"] == self.options.declining_group,
-                "restored": math.isfinite(self.options.backup_unix_s),
+                "restored": self.may_be_pending_in_backup(calls, reply),
             }
             self.check_rule("refusal has its cause", causes.get(reply["code"], False), reply)
+
+    def may_be_pending_in_backup(self, calls: list[Call], reply: Call) -> bool:
+        """All calls precede the restore, so only the snapshot can show its refusal."""
+        return (
+            math.isfinite(self.min_backup_unix_s)
+            and all(call["reply"] is not reply for call in calls)
+            and find_first_end(calls, get_outcome) >= self.min_backup_unix_s
+        )
 
     def check_stored_request(self, calls: list[Call], stored: Call | None) -> None:
         key = calls[0]["key"]
@@ -185,6 +195,9 @@ class Checker:
             is_unique = stored[request["idempotency_key"]] is request
             self.check_rule("key is stored once", is_unique, request)
             self.check_rule("stored request is finished", request["state"] != "pending", request)
+        # A backup is a prefix of the log, so it ends after the first call of each request in it.
+        starts = [calls[0]["start"] for key, calls in self.calls_by_key.items() if key in stored]
+        self.min_backup_unix_s = max([self.options.backup_unix_s, *starts])
         for key, calls in self.calls_by_key.items():
             self.check_replies(calls)
             self.check_stored_request(calls, stored.get(key))
@@ -204,7 +217,10 @@ def run_self_test(checker: Checker) -> bool:
     stored = {request["idempotency_key"]: request for request in state["requests"]}
     signed, cancelled = find_call("broadcast", 200), find_call("cancel", 409)
     rejected, stored_request = find_call("submit", 401), stored[signed["key"]]
+    first_signed = next(c for c in checker.calls if c["reply"].get("state") == "signed")
+    restoration = {"state": "refused", "code": "restored", "backup_unix_s": checker.origin}
     mutations: list[tuple[list[Call], Call]] = [
+        ([stored[first_signed["key"]], vars(checker.options)], restoration),
         ([signed["reply"]], {"signature": find_call("get", 200)["reply"]["signature"]}),
         ([signed["reply"]], {"id": cancelled["reply"]["id"]}),
         (checker.calls_by_key[signed["key"]], {"status": 503, "reply": {}}),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use frostproof_protocol::{Manifest, Name};
+use frostproof_protocol::{Manifest, Name, PublicKey};
 use rayon::slice::ParallelSliceMut;
 
 use super::{
@@ -285,8 +285,13 @@ impl BlameCheck<'_> {
             let accusations = accusations.filter(|item| item.round == *round);
             let case_id = accusations.clone().next().map(|item| item.case_id);
             let case_times = accusations.map(|item| item.unix_ms);
-            let delivered_ms = (case_times.min().zip(self.conditions.case_delivery_ms))
-                .map_or(u64::MAX, |(case_ms, delivery_ms)| case_ms + delivery_ms);
+            let case_ms = case_times.min();
+            let find_delivery_ms = |process_id: &str, start_ms| {
+                let is_node = |key: &PublicKey| process_id.starts_with(&key.to_string());
+                let bound_ms =
+                    (self.conditions).find_delivery_bound_ms(is_node, *unix_ms..start_ms);
+                Some(case_ms? + bound_ms?)
+            };
             let decided_ms = self
                 .exclusion_times
                 .get(cheater)
@@ -302,7 +307,8 @@ impl BlameCheck<'_> {
                     let announced_ms = case_id
                         .and_then(|id| self.digest.announcements.get(&(id, (*process_id).clone())));
                     *process_id == observer_id
-                        || *start_ms > delivered_ms
+                        || find_delivery_ms(process_id, *start_ms)
+                            .is_some_and(|time_ms| *start_ms > time_ms)
                         || announced_ms.is_some_and(|announced_ms| start_ms > announced_ms)
                 })
                 .count();

@@ -2,10 +2,11 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
+    ops::Range,
     sync::Arc,
 };
 
-use frostproof_protocol::{Group, Manifest, Name, RequestId};
+use frostproof_protocol::{Group, Manifest, Name, PublicKey, RequestId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -51,9 +52,35 @@ pub struct Conditions {
     /// The time within which a case reaches every coordinator, if links are reliable. Without it,
     /// P4 limits another coordinator's further attempts only once it has received the case.
     pub case_delivery_ms: Option<u64>,
+    /// Only the simulator knows these.
+    #[serde(skip)]
+    pub delivery_exceptions: Vec<DeliveryException>,
+}
+
+/// A time in which a node had no direct link to the gateway leader.
+#[derive(Clone, Debug)]
+pub struct DeliveryException {
+    pub node_key: PublicKey,
+    pub unix_ms: Range<u64>,
+    /// Whether a follower must forward its messages, which then take two hops.
+    pub is_forwarded: bool,
 }
 
 impl Conditions {
+    /// Returns the longest time that a message between the leader and a node takes, if it is sent within
+    /// `unix_ms`. `is_node` identifies the node by its key.
+    pub fn find_delivery_bound_ms(
+        &self,
+        is_node: impl Fn(&PublicKey) -> bool,
+        unix_ms: Range<u64>,
+    ) -> Option<u64> {
+        let hop_ms = self.case_delivery_ms?;
+        (self.delivery_exceptions.iter())
+            .filter(|item| item.unix_ms.start < unix_ms.end && unix_ms.start < item.unix_ms.end)
+            .filter(|item| is_node(&item.node_key))
+            .try_fold(hop_ms, |_, item| item.is_forwarded.then_some(2 * hop_ms))
+    }
+
     pub fn from_behaviors(entries: &[BehaviorEntry]) -> Self {
         let mut conditions = Self::default();
         for entry in entries {

@@ -28,7 +28,8 @@ pub use files::{
 };
 pub use final_state::{collect_final_state, settle_cluster, write_final_state};
 pub use input::{
-    Conditions, FinalState, NodeRecords, RunHistory, StoredBan, StoredExclusion, StoredRequest,
+    Conditions, DeliveryException, FinalState, NodeRecords, RunHistory, StoredBan, StoredExclusion,
+    StoredRequest,
 };
 pub use report::{CheckReport, Promise, PromiseResult};
 

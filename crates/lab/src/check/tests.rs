@@ -438,6 +438,28 @@ fn restarted_observer_is_limited_only_once_the_case_is_delivered() {
 }
 
 #[test]
+fn partition_exempts_only_the_coordinator_that_it_cuts_off_meanwhile() {
+    for (node, end_ms, is_forwarded, expected) in [
+        ("coordinator-1", OBSERVED_MS + 200, false, &[][..]),
+        ("coordinator-1", OBSERVED_MS + 200, true, &[P4Attempts]),
+        ("coordinator-1", OBSERVED_MS, false, &[P4Attempts]),
+        ("coordinator-0", OBSERVED_MS + 200, false, &[P4Attempts]),
+    ] {
+        assert_broken(expected, |test| {
+            let coordinators = &test.history.manifest.get_document().coordinators;
+            let entry = coordinators.iter().find(|entry| *entry.name == *node);
+            test.history.conditions.case_delivery_ms = Some(25);
+            test.history.conditions.delivery_exceptions = vec![DeliveryException {
+                node_key: entry.unwrap().key,
+                unix_ms: 0..end_ms,
+                is_forwarded,
+            }];
+            test.add_attempt("coordinator-1", OBSERVED_MS + 100, 1);
+        });
+    }
+}
+
+#[test]
 fn third_further_attempt_breaks_p4_until_the_case_is_decided() {
     for (node, unix_ms, expected) in [
         ("coordinator-0", OBSERVED_MS + 3, &[P4Attempts][..]),

@@ -30,6 +30,8 @@ pub(super) struct Log {
     store_events: UnboundedReceiver<StoreEvent>,
     pub leader: Option<NodeIndex>,
     term: u64,
+    /// The start and the leader of each term.
+    pub term_starts: Vec<(Duration, NodeIndex)>,
     /// By evidence id. The times in the store come from gateway clocks, which jump.
     pub evidence_commit_times: BTreeMap<Hash, Duration>,
     pub finish_times: BTreeMap<RequestId, Duration>,
@@ -71,6 +73,7 @@ impl Log {
             store,
             leader: None,
             term: 0,
+            term_starts: Vec::new(),
             evidence_commit_times: BTreeMap::new(),
             finish_times: BTreeMap::new(),
             case_package_hashes: BTreeMap::new(),
@@ -327,6 +330,7 @@ impl Simulation {
         self.end_term(index, self.log.term);
         self.log.term += 1;
         self.log.leader = Some(index);
+        self.log.term_starts.push((self.now, index));
         self.record_occurrence("log: term started", index);
         if self.log.get_reader().get_open_case_count() > 0 {
             self.record_occurrence("log: term started with an open case", index);

@@ -25,6 +25,8 @@ pub(super) struct Network {
     pub partitions: BTreeMap<(NodeIndex, NodeIndex), Duration>,
     /// By dialer and listener: no connection succeeds.
     pub severed_routes: BTreeSet<(NodeIndex, NodeIndex)>,
+    /// The start and the routes of the lasting partition, also after its end.
+    pub lasting_partition: Option<(Duration, BTreeSet<(NodeIndex, NodeIndex)>)>,
 }
 
 pub(super) struct Socket {

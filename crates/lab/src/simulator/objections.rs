@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
@@ -11,7 +12,10 @@ use frostproof_protocol::{
 };
 use frostproof_store::Command;
 
-use super::{node::Node, simulation::Simulation};
+use super::{
+    node::Node,
+    simulation::{Simulation, to_unix_ms},
+};
 use crate::records::{Record, RecordedAnswer, format_round_id};
 
 impl Simulation {
@@ -19,14 +23,10 @@ impl Simulation {
     /// late, a selected member whose first answer shows the equivocation prevents the exclusion.
     pub fn check_objections(&mut self) -> Result<(), String> {
         let has_headers = |node: &&Node| self.conditions.has_headers(&node.name);
-        let is_timely = (self.plan.get_delivery_bound_ms())
-            .is_some_and(|bound_ms| u128::from(2 * bound_ms) < OBJECTION_TIMEOUT.as_millis());
         self.check_excluded_rounds()?;
         let excluding_cases = self.list_excluding_cases();
-        for (package, duration) in excluding_cases.values() {
-            if is_timely || *duration < OBJECTION_TIMEOUT {
-                self.check_single_package(package)?;
-            }
+        for (package, span) in excluding_cases.values() {
+            self.check_single_package(package, span)?;
         }
         for node in self.nodes.iter().filter(has_headers) {
             let (mut signed_packages, mut answered_case_ids) = (BTreeMap::new(), BTreeSet::new());
@@ -45,11 +45,12 @@ impl Simulation {
                 let problem = match case.answer {
                     RecordedAnswer::Accuse if has_conflict => "signed another package, and accused",
                     RecordedAnswer::Equivocation
-                        if is_timely
-                            && is_first_answer
-                            && excluding_cases
-                                .get(&case.case_id)
-                                .is_some_and(|(package, _)| self.is_selected(package, node)) =>
+                        if is_first_answer
+                            && excluding_cases.get(&case.case_id).is_some_and(
+                                |(package, span)| {
+                                    self.is_selected(package, node) && self.is_timely(node, span)
+                                },
+                            ) =>
                     {
                         "showed the equivocation in time, and the gateway excluded"
                     }
@@ -62,6 +63,15 @@ impl Simulation {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether the node's answer to a case that was open in `span` cannot have been late.
+    fn is_timely(&self, node: &Node, span: &Range<Duration>) -> bool {
+        let unix_ms = to_unix_ms(span.start)..to_unix_ms(span.end);
+        (self
+            .conditions
+            .find_delivery_bound_ms(|key| *key == node.key, unix_ms))
+        .is_some_and(|bound_ms| u128::from(2 * bound_ms) < OBJECTION_TIMEOUT.as_millis())
     }
 
     /// No exclusion rests on a round for which an earlier command holds a proof of equivocation.
@@ -83,8 +93,13 @@ impl Simulation {
         Ok(())
     }
 
-    /// No honest member of the group signs another package of an exclusion's round, before it or after.
-    fn check_single_package(&self, package: &CommitmentPackage) -> Result<(), String> {
+    /// No honest member of the group signs another package of an exclusion's round, before it or after,
+    /// unless the objection timeout has passed and that member's answer may have been late.
+    fn check_single_package(
+        &self,
+        package: &CommitmentPackage,
+        span: &Range<Duration>,
+    ) -> Result<(), String> {
         let (round_id, package_hash) = (format_round_id(&package.round_id), package.compute_hash());
         let is_conflict = |record: &Record| {
             matches!(record, Record::Envelope(envelope)
@@ -93,6 +108,7 @@ impl Simulation {
         let holder = self.nodes.iter().find(|node| {
             self.conditions.has_headers(&node.name)
                 && self.find_identifier(package, node).is_some()
+                && (span.end - span.start < OBJECTION_TIMEOUT || self.is_timely(node, span))
                 && (node.records.lock().expect("no holder panics").iter()).any(is_conflict)
         });
         holder.map_or(Ok(()), |node| {
@@ -114,7 +130,7 @@ impl Simulation {
     }
 
     /// Returns each one's package and the time from its opening to the exclusion, by case id.
-    fn list_excluding_cases(&self) -> BTreeMap<Hash, (CommitmentPackage, Duration)> {
+    fn list_excluding_cases(&self) -> BTreeMap<Hash, (CommitmentPackage, Range<Duration>)> {
         let reader = self.log.get_reader();
         let find_case = |(id, excluded_at): (&Hash, &Duration)| {
             let Evidence::Exclusion(bundle) =
@@ -123,8 +139,8 @@ impl Simulation {
                 return None;
             };
             let case_id = bundle.proof.compute_hash();
-            let duration = *excluded_at - *self.log.case_commit_times.get(&case_id)?;
-            Some((case_id, (bundle.proof.package, duration)))
+            let span = *self.log.case_commit_times.get(&case_id)?..*excluded_at;
+            Some((case_id, (bundle.proof.package, span)))
         };
         self.log
             .evidence_commit_times

@@ -131,10 +131,11 @@ impl Plan {
         }
     }
 
-    /// Returns the longest time that a frame takes, if no fault can delay it.
+    /// Returns the longest time that a frame takes, if no fault can delay it. A lasting partition
+    /// delays only those of `Simulation::list_delivery_exceptions`.
     pub fn get_delivery_bound_ms(&self) -> Option<u64> {
         // Jitter adds up to half of the delay, and recorded times are rounded down.
-        (self.fault_count == 0 && !self.has_triggered_faults && !self.has_lasting_partition)
+        (self.fault_count == 0 && !self.has_triggered_faults)
             .then(|| self.max_link_delay.as_millis() as u64 * 3 / 2 + 1)
     }
 }

@@ -42,6 +42,7 @@ impl Simulation {
             if unfinished_work.is_some() && !is_overdue {
                 continue;
             }
+            self.conditions.delivery_exceptions = self.list_delivery_exceptions();
             let history = self.collect_history();
             let report = check_history(&history);
             if report.has_safety_violation() || is_overdue && !report.is_passed() {
