@@ -14,6 +14,7 @@ use frostproof_provision::files::{Access, create_file_with};
 use super::{
     duplicates::resolve_duplicate,
     index::{INDEX_DIRECTORY, Index},
+    index_file::read_archive_id,
     keys::SegmentKeys,
     segment::{get_archive_path, get_segment_path, list_segments, open_segment_file},
 };
@@ -38,8 +39,7 @@ pub(crate) fn archive_segments(directory: &Path, open_index: u64) -> io::Result<
     let mut result = Ok(());
     for segment_index in segments.into_keys() {
         if !index.has_segment(segment_index) {
-            let keys = archive_segment(directory, segment_index);
-            let added = keys.and_then(|keys| index.add_segment(segment_index, keys));
+            let added = archive_segment(directory, segment_index, &mut index);
             result = result.and(added.map_err(|error| {
                 io::Error::new(error.kind(), format!("segment {segment_index}: {error}"))
             }));
@@ -48,17 +48,27 @@ pub(crate) fn archive_segments(directory: &Path, open_index: u64) -> io::Result<
     result
 }
 
-fn archive_segment(directory: &Path, index: u64) -> io::Result<SegmentKeys> {
-    if !resolve_duplicate(directory, index)? {
-        return compress_segment(directory, index);
+fn archive_segment(directory: &Path, segment_index: u64, index: &mut Index) -> io::Result<()> {
+    let was_archived = resolve_duplicate(directory, segment_index)?;
+    if !was_archived {
+        compress_segment(directory, segment_index)?;
     }
-    match SegmentKeys::read(&get_archive_path(directory, index)) {
-        Err(error) if error.raw_os_error().is_none() => Ok(SegmentKeys::for_damaged_segment()),
-        result => result,
+    let archive_path = get_archive_path(directory, segment_index);
+    // First, so that an archive that is replaced meanwhile does not match the id.
+    let archive_id = read_archive_id(&archive_path)?;
+    let keys = match SegmentKeys::read(&archive_path) {
+        Err(error) if was_archived && error.raw_os_error().is_none() => {
+            SegmentKeys::for_damaged_segment()
+        }
+        result => result?,
+    };
+    if !was_archived {
+        fs::remove_file(get_segment_path(directory, segment_index))?;
     }
+    index.add_segment(segment_index, archive_id, keys)
 }
 
-fn compress_segment(directory: &Path, index: u64) -> io::Result<SegmentKeys> {
+fn compress_segment(directory: &Path, index: u64) -> io::Result<()> {
     let path = get_segment_path(directory, index);
     let archive_path = get_archive_path(directory, index);
     create_file_with(&archive_path, Access::Secret, |archive| {
@@ -67,10 +77,7 @@ fn compress_segment(directory: &Path, index: u64) -> io::Result<SegmentKeys> {
         encoder.window_log(WINDOW_LOG)?;
         io::copy(&mut open_segment_file(&path)?, &mut encoder)?;
         encoder.finish().map(drop)
-    })?;
-    let keys = SegmentKeys::read(&archive_path)?;
-    fs::remove_file(path)?;
-    Ok(keys)
+    })
 }
 
 /// Deletes what a killed process was writing. Call it before anything writes to the log.

@@ -132,3 +132,50 @@ fn earlier_damaged_or_absent_head_file_is_no_loss() {
         );
     }
 }
+
+/// The signer has compressed and indexed the shorter segment 3 before the complete one returns.
+#[test]
+fn index_of_a_shorter_segment_hides_no_record_of_the_returned_one() {
+    let (_data_dir, directory) = create_log();
+    let earlier_bytes = fs::read(get_segment_path(&directory, 3)).unwrap();
+    append_record(&directory, 4, false);
+    append_record(&directory, 5, true);
+    let paths = [
+        get_archive_path(&directory, 3),
+        get_segment_path(&directory, 4),
+    ];
+    let returned_files = paths.map(|path| (fs::read(&path).unwrap(), path));
+    for (_, path) in &returned_files {
+        fs::remove_file(path).unwrap();
+    }
+    fs::write(get_segment_path(&directory, 3), earlier_bytes).unwrap();
+    append_record(&directory, 6, false);
+    for (bytes, path) in returned_files {
+        fs::write(path, bytes).unwrap();
+    }
+
+    let search_name = |name: &str| {
+        let filter = Filter {
+            subject: Some(name.to_owned()),
+            ..Filter::default()
+        };
+        search_log(&directory, &filter, 10, false).unwrap()
+    };
+    let query = HistoryQuery {
+        group: "group-4".parse().unwrap(),
+        descriptor_hash: Hash([0; 32]),
+        nonce: Hash([0; 32]),
+        cursor: 0,
+    };
+    // Segments 4 and 6 are beside a gap in the numbers, and 3 is read until it is indexed again.
+    for expected_segment_count in [3, 2] {
+        assert_eq!(search_name("package-4.tgz").entries.len(), 1);
+        let page = read_history_page(&directory, query.clone()).unwrap();
+        assert_eq!(page.entries.len(), 1);
+        assert_eq!(
+            search_name("other").read_segment_count,
+            expected_segment_count
+        );
+        archive_segments(&directory, 6).unwrap();
+    }
+}

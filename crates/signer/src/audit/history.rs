@@ -3,7 +3,7 @@
 //! A cursor holds a segment's number and a count of its records. A page ends inside a segment that it
 //! has read, and the next one reads that again, so the chain is verified across pages.
 
-use std::{collections::BTreeSet, path::Path};
+use std::path::Path;
 
 use frostproof_protocol::wire::{HISTORY_PAGE_BYTES, HistoryEntry, HistoryPage, HistoryQuery};
 use itertools::Itertools;
@@ -11,7 +11,7 @@ use itertools::Itertools;
 use super::{
     AuditError, Event, Record,
     head::LogHead,
-    index::{Index, Query},
+    index::{ExcludedSegments, Index, Query},
     keys::Key,
     reader::{list_live_segments, read_segment},
     segment::INITIAL_HASH,
@@ -36,7 +36,7 @@ pub fn read_history_page(directory: &Path, query: HistoryQuery) -> Result<Histor
         unix_ms: 0..u64::MAX,
     };
     let excluded_indexes = Index::open(directory).map_or_else(
-        |_| BTreeSet::new(),
+        |_| ExcludedSegments::default(),
         |index| index.find_excluded_segments(&index_query).0,
     );
 
@@ -47,7 +47,7 @@ pub fn read_history_page(directory: &Path, query: HistoryQuery) -> Result<Histor
     for (&index, &is_archived) in segments.range(start_index..) {
         // The hashes on both sides of a gap in the numbers show whether a segment is missing.
         let has_neighbors = segments.range(index.saturating_sub(1)..=index + 1).count() == 3;
-        if read_count > 0 && is_archived && has_neighbors && excluded_indexes.contains(&index) {
+        if read_count > 0 && is_archived && has_neighbors && excluded_indexes.contains(index) {
             previous_hash = None;
             continue;
         }

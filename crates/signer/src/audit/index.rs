@@ -14,8 +14,9 @@ use std::{
 use itertools::Itertools;
 
 use super::{
-    index_file::{IndexFile, OFFSET_MASK, get_path, parse_file_name, write_file},
+    index_file::{IndexFile, OFFSET_MASK, get_path, parse_file_name, read_archive_id, write_file},
     keys::{Key, SegmentKeys},
+    segment::get_archive_path,
 };
 
 pub(super) const INDEX_DIRECTORY: &str = "index";
@@ -27,7 +28,26 @@ pub(super) struct Query {
     pub unix_ms: Range<u64>,
 }
 
+/// The segments that cannot match a query.
+#[derive(Default)]
+pub(super) struct ExcludedSegments {
+    log_directory: PathBuf,
+    /// By segment: the archive that the index describes.
+    archive_ids: BTreeMap<u64, u64>,
+}
+
+impl ExcludedSegments {
+    /// False if segment `index` now has another archive than the one that was indexed.
+    pub fn contains(&self, index: u64) -> bool {
+        self.archive_ids.get(&index).is_some_and(|expected| {
+            read_archive_id(&get_archive_path(&self.log_directory, index))
+                .is_ok_and(|id| id == *expected)
+        })
+    }
+}
+
 pub(super) struct Index {
+    log_directory: PathBuf,
     directory: PathBuf,
     /// The start and the end of each file's segments. They overlap only after an interrupted merge.
     ranges: BTreeSet<(u64, u64)>,
@@ -46,38 +66,45 @@ impl Index {
                 }
             }
         }
-        Ok(Self { directory, ranges })
+        Ok(Self {
+            log_directory: log_directory.to_owned(),
+            directory,
+            ranges,
+        })
     }
 
     /// Returns the segments that cannot match `query`, and the damaged files.
-    pub fn find_excluded_segments(&self, query: &Query) -> (BTreeSet<u64>, Vec<PathBuf>) {
-        let (mut segments, mut damaged_paths) = (BTreeSet::new(), Vec::new());
+    pub fn find_excluded_segments(&self, query: &Query) -> (ExcludedSegments, Vec<PathBuf>) {
+        let (mut archive_ids, mut damaged_paths) = (BTreeMap::new(), Vec::new());
         for range in self.ranges.iter().map(|(start, end)| *start..*end) {
             match self.query_file(&range, query) {
-                Ok(offsets) => segments.extend(
-                    offsets
-                        .into_iter()
-                        .map(|offset| range.start + offset as u64),
-                ),
+                Ok(segments) => archive_ids.extend(segments),
                 // The signer has merged it, or replaces it since it has another version.
                 Err(error)
                     if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::Unsupported) => {}
                 Err(_) => damaged_paths.push(get_path(&self.directory, &range)),
             }
         }
-        (segments, damaged_paths)
+        let log_directory = self.log_directory.clone();
+        (
+            ExcludedSegments {
+                log_directory,
+                archive_ids,
+            },
+            damaged_paths,
+        )
     }
 
-    /// Returns the offsets of the segments that cannot match.
-    fn query_file(&self, range: &Range<u64>, query: &Query) -> io::Result<BTreeSet<usize>> {
+    /// Returns the segments that cannot match, each with its archive id.
+    fn query_file(&self, range: &Range<u64>, query: &Query) -> io::Result<Vec<(u64, u64)>> {
         let mut file = IndexFile::open(&self.directory, range)?;
-        let mut excluded_offsets: BTreeSet<_> = (file.times.iter())
-            .positions(|[earliest, latest]| {
+        let mut excluded_offsets: BTreeSet<_> = (file.segments.iter())
+            .positions(|[earliest, latest, _]| {
                 *latest < query.unix_ms.start || *earliest >= query.unix_ms.end
             })
             .collect();
         for fingerprints in &query.conditions {
-            let mut offsets = BTreeSet::from_iter(0..file.times.len());
+            let mut offsets = BTreeSet::from_iter(0..file.segments.len());
             for fingerprint in fingerprints {
                 for offset in file.find_offsets(*fingerprint)? {
                     offsets.remove(&offset);
@@ -88,17 +115,27 @@ impl Index {
         for offset in file.find_offsets(Key::Damaged.compute_fingerprint())? {
             excluded_offsets.remove(&offset);
         }
-        Ok(excluded_offsets)
+        let get_segment = |offset: usize| (range.start + offset as u64, file.segments[offset][2]);
+        Ok(excluded_offsets.into_iter().map(get_segment).collect())
     }
 
-    /// Also removes the inputs of an interrupted merge, and the files of other versions.
+    /// Returns whether the file of `range` has another version, or describes an archive that was replaced.
+    fn is_outdated(&self, range: Range<u64>) -> bool {
+        match IndexFile::open(&self.directory, &range) {
+            Ok(file) => range.zip(file.segments).any(|(index, [.., expected])| {
+                read_archive_id(&get_archive_path(&self.log_directory, index))
+                    .is_ok_and(|id| id != expected)
+            }),
+            Err(error) => error.kind() == ErrorKind::Unsupported,
+        }
+    }
+
+    /// Also removes the inputs of an interrupted merge, and the outdated files.
     pub fn remove_files_if(&mut self, is_obsolete: impl Fn(Range<u64>) -> bool) -> io::Result<()> {
         let longest_ends = BTreeMap::from_iter(self.ranges.iter().copied());
         let mut covered_end = 0;
         for (start, end) in self.ranges.clone() {
-            let has_other_version = IndexFile::open(&self.directory, &(start..end))
-                .is_err_and(|error| error.kind() == ErrorKind::Unsupported);
-            if has_other_version
+            if self.is_outdated(start..end)
                 || end <= covered_end
                 || end < longest_ends[&start]
                 || is_obsolete(start..end)
@@ -115,12 +152,18 @@ impl Index {
         (self.ranges.range(..=(index, u64::MAX)).next_back()).is_some_and(|(_, end)| *end > index)
     }
 
-    pub fn add_segment(&mut self, index: u64, keys: SegmentKeys) -> io::Result<()> {
+    pub fn add_segment(
+        &mut self,
+        index: u64,
+        archive_id: u64,
+        keys: SegmentKeys,
+    ) -> io::Result<()> {
         assert!(!self.has_segment(index), "segment {index} is indexed");
         let mut range = index..index + 1;
         let entry_count = keys.fingerprints.len() as u64;
         let entries = keys.fingerprints.into_iter().map(Ok);
-        write_file(&self.directory, &range, &[keys.times], entry_count, entries)?;
+        let fields = [keys.times[0], keys.times[1], archive_id];
+        write_file(&self.directory, &range, &[fields], entry_count, entries)?;
         self.ranges.insert((range.start, range.end));
         while let Some(inputs) = self.find_mergeable_files(&range) {
             range = self.merge_files(&inputs)?;
@@ -163,10 +206,10 @@ impl Index {
     }
 
     fn write_merged_file(&self, range: &Range<u64>, inputs: &[Range<u64>]) -> io::Result<()> {
-        let (mut times, mut entry_count, mut streams) = (Vec::new(), 0, Vec::new());
+        let (mut segments, mut entry_count, mut streams) = (Vec::new(), 0, Vec::new());
         for input in inputs {
             let mut file = IndexFile::open(&self.directory, input)?;
-            times.extend_from_slice(&file.times);
+            segments.extend_from_slice(&file.segments);
             entry_count += file.entry_count;
             let offset = input.start - range.start;
             streams
@@ -176,7 +219,7 @@ impl Index {
             (streams.into_iter()).kmerge_by(|left: &io::Result<u64>, right: &io::Result<u64>| {
                 left.as_ref().ok() < right.as_ref().ok()
             });
-        write_file(&self.directory, range, &times, entry_count, entries)
+        write_file(&self.directory, range, &segments, entry_count, entries)
     }
 
     fn remove_file(&mut self, range: Range<u64>) -> io::Result<()> {

@@ -1,7 +1,7 @@
 //! One file of the audit index: sorted entries for a range of segments.
 //!
 //! The file is a sequence of little-endian 64-bit words: the version, the number of entries, each
-//! segment's earliest and latest time, and the entries. Each block of 511 words is followed by a
+//! segment's [`SegmentFields`], and the entries. Each block of 511 words is followed by a
 //! checksum, so a look-up reads and verifies only the blocks of a binary search.
 
 use std::{
@@ -15,15 +15,26 @@ use std::{
 use frostproof_provision::files::{Access, replace_file_with};
 use sha2::{Digest, Sha256};
 
-/// Version 1 had no key for records without digests.
+/// Version 1 had no archive ids, and no key for records without digests.
 const VERSION: u64 = 2;
 const BLOCK_WORD_COUNT: usize = 511;
 const BLOCK_BYTES: usize = 8 * (BLOCK_WORD_COUNT + 1);
 /// An entry is a key's fingerprint, with the segment's offset in the file's range as its low byte.
 pub(super) const OFFSET_MASK: u64 = 0xff;
 
-/// The earliest and the latest `unix_ms` of a segment.
-pub(super) type TimeRange = [u64; 2];
+/// The earliest and the latest `unix_ms` of a segment, and the id of the archive that was indexed.
+pub(super) type SegmentFields = [u64; 3];
+
+/// Returns the archive's size and the checksum that ends its zstd frame. Another archive can take
+/// its number, as when an operator returns a lost one.
+pub(super) fn read_archive_id(path: &Path) -> io::Result<u64> {
+    let file = File::open(path)?;
+    let (size_bytes, mut checksum) = (file.metadata()?.len(), [0; 4]);
+    if let Some(offset) = size_bytes.checked_sub(checksum.len() as u64) {
+        file.read_exact_at(&mut checksum, offset)?;
+    }
+    Ok(size_bytes << 32 | u64::from(u32::from_le_bytes(checksum)))
+}
 
 pub(super) fn get_path(directory: &Path, range: &Range<u64>) -> PathBuf {
     directory.join(format!("{:08}-{:08}.index", range.start, range.end - 1))
@@ -48,12 +59,12 @@ fn compute_checksum(range: &Range<u64>, block_index: u64, words: &[u8]) -> [u8; 
 pub(super) fn write_file(
     directory: &Path,
     range: &Range<u64>,
-    times: &[TimeRange],
+    segments: &[SegmentFields],
     entry_count: u64,
     entries: impl Iterator<Item = io::Result<u64>>,
 ) -> io::Result<()> {
-    assert_eq!(times.len() as u64, range.end - range.start);
-    let header = [&[VERSION, entry_count], times.as_flattened()].concat();
+    assert_eq!(segments.len() as u64, range.end - range.start);
+    let header = [&[VERSION, entry_count], segments.as_flattened()].concat();
     let mut words = header.into_iter().map(Ok).chain(entries).peekable();
     replace_file_with(&get_path(directory, range), Access::Secret, |file| {
         let mut writer = BufWriter::with_capacity(16 * BLOCK_BYTES, file);
@@ -79,7 +90,7 @@ pub(super) struct IndexFile {
     /// Of `block`, once that is verified.
     block_index: Option<u64>,
     pub entry_count: u64,
-    pub times: Vec<TimeRange>,
+    pub segments: Vec<SegmentFields>,
 }
 
 impl IndexFile {
@@ -90,7 +101,7 @@ impl IndexFile {
             block: Box::new([0; BLOCK_BYTES]),
             block_index: None,
             entry_count: 0,
-            times: Vec::new(),
+            segments: Vec::new(),
         };
         let version = file.read_word(0)?;
         if version != VERSION {
@@ -98,15 +109,16 @@ impl IndexFile {
             return Err(io::Error::new(ErrorKind::Unsupported, message));
         }
         file.entry_count = file.read_word(1)?;
-        for offset in 1..=range.end - range.start {
-            let times = [file.read_word(2 * offset)?, file.read_word(2 * offset + 1)?];
-            file.times.push(times);
+        for start in (2..).step_by(3).take((range.end - range.start) as usize) {
+            let [earliest, latest, archive_id] =
+                [0, 1, 2].map(|index| file.read_word(start + index));
+            file.segments.push([earliest?, latest?, archive_id?]);
         }
         Ok(file)
     }
 
     pub fn read_entry(&mut self, index: u64) -> io::Result<u64> {
-        self.read_word(2 + 2 * self.times.len() as u64 + index)
+        self.read_word(2 + 3 * self.segments.len() as u64 + index)
     }
 
     /// Returns the offsets of the segments that have `fingerprint`.

@@ -7,7 +7,7 @@ use sha2::{Digest, Sha256};
 
 use super::{
     AUDIT_LOG_VERSION,
-    index_file::{OFFSET_MASK, TimeRange},
+    index_file::OFFSET_MASK,
     record::is_incomplete,
     segment::{SegmentScanner, Tail, open_segment_file},
 };
@@ -100,7 +100,8 @@ impl KeyFields<'_> {
 pub(super) struct SegmentKeys {
     /// Sorted and distinct.
     pub fingerprints: Vec<u64>,
-    pub times: TimeRange,
+    /// The earliest and the latest `unix_ms`.
+    pub times: [u64; 2],
 }
 
 impl SegmentKeys {

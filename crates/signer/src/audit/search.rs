@@ -165,7 +165,7 @@ pub fn search_log(
         // The hashes on both sides of a gap in the numbers show whether a segment is missing.
         let is_beside_gap =
             next_index.replace(index) != Some(index + 1) || previous_index + 1 != index;
-        if is_archived && excluded_segments.contains(&index) && !is_beside_gap {
+        if is_archived && !is_beside_gap && excluded_segments.contains(index) {
             successor = None;
             continue;
         }
