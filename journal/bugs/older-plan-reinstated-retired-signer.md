@@ -13,3 +13,4 @@ The rule is not in `check_manifest_update`: a node must load what 0.4.0 has comm
 **Cost.** A deliberate reinstatement needs the option twice. The comparison reads the nodes, the requesters and the changed groups.
 
 **Tests.** `older_plan_or_edition_reinstates_no_signer_without_the_option`, and `crates/provision/tests/provision/transitions.rs`.
+An earlier check revives a retired group that a member has declined, which now needs the option. It is ported as `declined_group_stays_unenrolled_through_its_retirement_and_reinstatement`.

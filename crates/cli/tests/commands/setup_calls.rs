@@ -1,6 +1,8 @@
 //! What the gateways accept from the setup commands of members and of the registry.
 
-use crate::support::{Shell, setup_guide::SetupGuide};
+use serde_json::json;
+
+use crate::support::{Shell, call_gateway, setup_guide::SetupGuide, wait_until};
 
 /// `expect_failure TEXT COMMAND...` needs `TEXT` in the command's error.
 const FUNCTIONS_SCRIPT: &str = r#"
@@ -108,4 +110,35 @@ for lost_files in 'node.approvals.json node.enrollment.json manifest.json' ''; d
   grep 'has no share of left-pad' error.txt
 done"#,
     );
+}
+
+#[test]
+fn declined_group_stays_unenrolled_through_its_retirement_and_reinstatement() {
+    let mut shell = start_deployment();
+    shell.run(BUILD_SCRIPT);
+    shell.run(
+        r#"cp -p gamma/shares.json earlier-shares.json
+simulate_dkg is-odd 2 alpha/second beta/second gamma/second
+for signer in alpha beta gamma; do (cd $signer && frostproof keys import second --online); done
+printf '[[groups]]\nid = "is-odd"\nmembers = ["alpha", "beta", "gamma"]\n' >> registry/registry.toml
+publish 3
+enroll() (cd $1; name=$1; shift; frostproof manifest enroll --online --organization $name.example "$@")
+enroll alpha --yes; enroll beta --yes; enroll gamma --yes --skip-group is-odd
+mv earlier-shares.json gamma/shares.json
+echo 'retired = true' >> registry/registry.toml
+publish 4
+enroll gamma
+sed -i '$d' registry/registry.toml
+build 5 4 --online --reinstate is-odd
+frostproof manifest publish registry/edition-5 --reinstate is-odd
+expect_failure 'signer gamma has not enrolled in is-odd' frostproof manifest check registry/edition-5"#,
+    );
+    let url = shell.run("printf %s ${FROSTPROOF_URL%%,*}");
+    let token = shell.run("printf %s $FROSTPROOF_TOKEN");
+    let body = json!({"format": "dsse", "payload_type": "text/plain", "payload": ""});
+    wait_until(|| {
+        let (status, text) = call_gateway(&url, &token, "/v1/groups/is-odd/requests", Some(&body));
+        assert_eq!(status, 503, "{text}");
+        text.contains("waits for the enrollment of gamma")
+    });
 }
