@@ -459,13 +459,14 @@ async fn running_gateway_votes_again_after_its_removal_is_undone() -> Result<()>
     })
     .await?;
     wait_for_removal(&cluster, "gateway-2").await?;
-    publish_edition(&cluster, |document| {
+    let edition = sign_edition(&cluster, |document| {
         *document = ManifestDocument {
             serial: document.serial,
             ..original
         }
-    })
-    .await?;
+    })?;
+    publish_with_reinstatements(&cluster, &edition, vec!["gateway-2".parse()?]).await?;
+    save_manifest(&cluster.cluster.manifest, &edition.manifest)?;
     let urls = &cluster.cluster.gateway_urls;
     let client = Client::new(ClientOptions::new([&urls[0]], Some(&cluster.cluster.token)))?;
     let is_voter = async || {

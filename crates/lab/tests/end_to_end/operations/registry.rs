@@ -44,13 +44,21 @@ pub fn sign_edition(
 
 /// Does what `manifest publish` does.
 pub async fn publish_with_header(cluster: &TestCluster, edition: &SignedManifest) -> Result<()> {
+    publish_with_reinstatements(cluster, edition, Vec::new()).await
+}
+
+pub async fn publish_with_reinstatements(
+    cluster: &TestCluster,
+    edition: &SignedManifest,
+    reinstated_names: Vec<frostproof_protocol::Name>,
+) -> Result<()> {
     let registry_key = load_signing_key(cluster.cluster.get_registry_key_file())?;
     let header = Manifest::new(edition.manifest.clone())?.build_edition_header();
-    let signature = Signed::sign(header, &registry_key).signature;
-    (cluster
-        .client
-        .publish_edition(edition, Some(signature))
-        .await)?;
+    let options = frostproof_client::PublicationOptions {
+        header_signature: Some(Signed::sign(header, &registry_key).signature),
+        reinstated_names,
+    };
+    (cluster.client.publish_edition(edition, options).await)?;
     Ok(())
 }
 
