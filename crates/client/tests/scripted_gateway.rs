@@ -1066,3 +1066,132 @@ async fn endless_sequence_discards_no_request_while_no_coordinator_runs() {
         () = wait_for_checks => {}
     }
 }
+
+/// Returns how many calls the client makes to two gateways that both give no list, for `cause`.
+async fn count_history_calls(cause: &'static str) -> usize {
+    start_virtual_clock();
+    let script =
+        move |_: &ReceivedCall, _| Json(json!({"page": null, "detail": cause})).into_response();
+    let gateways = [start_gateway(script).await, start_gateway(script).await];
+    let query = HistoryQuery {
+        group: "group-0".parse().unwrap(),
+        descriptor_hash: Hash([0; 32]),
+        nonce: Hash([0; 32]),
+        cursor: 0,
+    };
+    let client = create_client(&[&gateways[0].0, &gateways[1].0]);
+    let member = "signer-0".parse().unwrap();
+    let answer = client.get_history_page(&member, &query).await.unwrap();
+    assert_eq!(answer, Err(cause.to_owned()));
+    (gateways.iter().map(|(_, log)| log.lock().unwrap().len())).sum()
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a full queue is a final answer")]
+async fn known_issue_k42_history_query_is_not_repeated_at_a_busy_member() {
+    let call_count = count_history_calls("16 other queries are waiting").await;
+    assert!(
+        call_count > 1,
+        "known issue: a full queue is a final answer"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a missing link is a final answer")]
+async fn known_issue_k42_history_query_is_not_repeated_at_another_gateway() {
+    let call_count = count_history_calls("it is not connected to this gateway").await;
+    assert!(
+        call_count > 1,
+        "known issue: a missing link is a final answer"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the uploads of all blocks run at once")]
+async fn known_issue_k48_blocks_together_exceed_the_bound_on_concurrent_uploads() {
+    /// A batch's bound of 8 MiB, in base64.
+    const MAX_UPLOAD_BYTES: usize = 12 << 20;
+    let (sender, mut byte_counts) = tokio::sync::watch::channel(0);
+    let url = serve_router(Router::new().fallback(async move |body: Body| {
+        let body_bytes = to_bytes(body, usize::MAX).await.unwrap().len();
+        sender.send_modify(|byte_count| *byte_count += body_bytes);
+        std::future::pending::<()>().await
+    }))
+    .await;
+    let mut options = create_options(&[&url]);
+    options.response_timeout = TIMEOUT;
+    let requests = (0..32).map(|_| Ok::<_, ()>(create_request(&"a".repeat(512 << 10))));
+    let client = Arc::new(Client::new(options).unwrap());
+    tokio::select! {
+        _ = client.sign_in_order(stream::iter(requests), TIMEOUT / 4).count() => {}
+        result = byte_counts.wait_for(|byte_count| *byte_count > MAX_UPLOAD_BYTES) => {
+            result.unwrap();
+            panic!("known issue: the uploads of all blocks run at once")
+        }
+    }
+}
+
+/// Starts an HTTPS gateway that answers no call, and allows `max_stream_count` on each connection.
+/// Returns its URL, its certificate in PEM, and the number of calls that it has received.
+async fn start_silent_http2_gateway(
+    max_stream_count: u32,
+) -> (String, String, tokio::sync::watch::Receiver<u32>) {
+    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    #[expect(deprecated, reason = "ring is the provider of this workspace")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let key = certified.signing_key.serialize_der().try_into().unwrap();
+    let mut config = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(vec![certified.cert.der().clone()], key)
+        .unwrap();
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("https://{}", listener.local_addr().unwrap());
+    let (sender, call_counts) = tokio::sync::watch::channel(0);
+    let serve_connection = async move |stream| {
+        let mut connection = (h2::server::Builder::new().max_concurrent_streams(max_stream_count))
+            .handshake::<_, Bytes>(acceptor.accept(stream).await.ok()?)
+            .await
+            .ok()?;
+        let mut calls = Vec::new();
+        while let Some(Ok(call)) = connection.accept().await {
+            sender.send_modify(|count| *count += u32::from(call.0.uri().path() != "/readyz"));
+            calls.push(call);
+        }
+        Some(())
+    };
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = listener.accept().await {
+            let serve_connection = serve_connection.clone();
+            tokio::spawn(async move { serve_connection(stream).await });
+        }
+    });
+    (url, certified.cert.pem(), call_counts)
+}
+
+/// A real gateway allows 4,096 streams.
+#[tokio::test]
+#[should_panic(expected = "known issue: a call waits for a stream")]
+async fn known_issue_k46_call_waits_while_pending_calls_hold_all_http2_streams() {
+    const MAX_STREAM_COUNT: u32 = 4;
+    start_virtual_clock();
+    let (url, certificate, mut call_counts) = start_silent_http2_gateway(MAX_STREAM_COUNT).await;
+    let ca_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&ca_file, certificate).unwrap();
+    let mut options = create_options(&[&url]);
+    (options.ca_file, options.response_timeout) = (Some(ca_file.path().into()), TIMEOUT);
+    let client = Arc::new(Client::new(options).unwrap());
+    for expected_count in 1..=MAX_STREAM_COUNT + 1 {
+        let client = client.clone();
+        tokio::spawn(async move { client.sign(&create_request("a"), TIMEOUT).await });
+        let arrival = call_counts.wait_for(|count| *count >= expected_count);
+        let has_arrived = tokio::time::timeout(Duration::from_secs(1), arrival)
+            .await
+            .is_ok();
+        assert!(has_arrived || expected_count > MAX_STREAM_COUNT);
+        assert!(has_arrived, "known issue: a call waits for a stream");
+    }
+}

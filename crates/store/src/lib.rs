@@ -38,6 +38,8 @@ mod lost_segments;
 mod outcome_watch;
 mod packed_commands;
 mod publisher_index;
+#[cfg(test)]
+mod read_count_tests;
 mod reader;
 mod recent_requests;
 mod records;

@@ -227,4 +227,55 @@ mod tests {
         );
         assert_eq!([&counts[..3], &counts[1000..1003]], expected_counts);
     }
+
+    /// Offers `request_count` requests to each of `stuck_count` groups that are reported as stalled.
+    /// Returns how many of 20 requests a healthy group then gets in.
+    fn count_admitted_beside_stuck_groups(
+        group_count: usize,
+        stuck_count: usize,
+        request_count: usize,
+    ) -> usize {
+        let (limits, mut loads) = (AdmissionLimits::default(), LoadTable::default());
+        let mut offer_requests = |index: usize, request_count| {
+            let group = format!("group-{index}").parse().unwrap();
+            let request = AdmissionRequest {
+                priority: Priority::Normal,
+                size_bytes: 300,
+                is_group_stalled: index < stuck_count,
+                group_count,
+            };
+            for _ in 0..request_count {
+                if (limits.check_request(&request, loads.get_loads(&group))).is_ok() {
+                    loads.add_request(&group, request.priority, request.size_bytes);
+                }
+            }
+            loads.get_loads(&group).1.all.request_count
+        };
+        for index in 0..stuck_count {
+            offer_requests(index, request_count);
+        }
+        offer_requests(stuck_count, 20)
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: two stuck groups limit a healthy one")]
+    fn known_issue_k36_two_stuck_groups_of_50000_limit_a_healthy_group_to_one_request() {
+        assert_eq!(count_admitted_beside_stuck_groups(GROUP_COUNT, 2, 8000), 20);
+        assert_eq!(
+            count_admitted_beside_stuck_groups(50_000, 2, 8000),
+            20,
+            "known issue: two stuck groups limit a healthy one"
+        );
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: stuck groups fill all of admission")]
+    fn known_issue_k36_first_requests_of_stuck_groups_leave_a_healthy_group_nothing() {
+        assert_eq!(count_admitted_beside_stuck_groups(50_000, 8000, 1), 20);
+        assert_ne!(
+            count_admitted_beside_stuck_groups(50_000, 40_000, 1),
+            0,
+            "known issue: stuck groups fill all of admission"
+        );
+    }
 }

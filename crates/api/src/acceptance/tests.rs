@@ -2,7 +2,9 @@ use frostproof_evidence::fixture::{Fixture, derive_node_key};
 use frostproof_flow::WINDOW_BYTES;
 use frostproof_protocol::{Format, Manifest, Priority, RequesterEntry, Statement, get_public_key};
 use frostproof_replication::AppliedPosition;
-use frostproof_store::{Command, MemoryBackend, RefusalCode, RequestResult, Store};
+use frostproof_store::{
+    Command, MemoryBackend, Outage, OutageKind, RefusalCode, RequestResult, Store,
+};
 
 use super::*;
 use crate::{NewRequest, create_admin_token_command, problem::ErrorCode};
@@ -20,6 +22,7 @@ struct Harness {
     proposals: VecDeque<AuthorizedProposal>,
     look_ups: VecDeque<LookUp>,
     priority: Priority,
+    token_index: usize,
     is_timer_set: bool,
     look_up_count: usize,
     commit_duration: Duration,
@@ -55,6 +58,7 @@ impl Harness {
             proposals: VecDeque::new(),
             look_ups: VecDeque::new(),
             priority: Priority::Normal,
+            token_index: 0,
             is_timer_set: false,
             look_up_count: 0,
             commit_duration: COMMIT_DURATION,
@@ -84,7 +88,7 @@ impl Harness {
             release: None,
         };
         let reader = self.store.get_reader();
-        let token = &reader.list_tokens()[0];
+        let token = &reader.list_tokens()[self.token_index];
         let submission = Submission::new(
             vec![Ok(request)],
             (token, None),
@@ -462,4 +466,56 @@ fn release_enters_the_log_in_smaller_parts_if_commits_are_short() {
         );
         harness.run_until_idle();
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: applied backfill counts twice")]
+fn known_issue_k37_backfill_of_a_stalled_group_counts_twice_until_its_proposal_ends() {
+    let mut harness = create_backfill_harness(2);
+    let outage = Outage {
+        state: OutageKind::Offline,
+        reason: None,
+        since_unix_ms: 0,
+    };
+    let signers = harness.manifest.get_document().signers.iter();
+    harness.acceptor.set_cluster_view(Arc::new(ClusterView {
+        offline_signers: (signers.map(|signer| (signer.name.clone(), outage.clone()))).collect(),
+        ..ClusterView::default()
+    }));
+    harness.submit_request(CallSize::Small, 0, "a", 1);
+    harness.apply_commands(harness.proposals[0].create_commands().collect());
+    harness.submit_request(CallSize::Small, 0, "b", 1);
+    harness.run_until_idle();
+    let answers = harness.summarize_answers();
+    assert_eq!(answers[0], Ok(false));
+    assert_ne!(
+        answers[1],
+        Err(429),
+        "known issue: applied backfill counts twice"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a look-up waits for all those of another token")]
+fn known_issue_k40_repeated_key_waits_for_all_repetitions_of_another_token() {
+    const REPETITION_COUNT: usize = 1000;
+    let mut harness = Harness::new(AdmissionLimits::default());
+    harness.apply_commands(vec![create_admin_token_command("other")]);
+    for (index, count) in [(0, 1), (1, 1), (0, REPETITION_COUNT), (1, 1)] {
+        harness.token_index = index;
+        (0..count).for_each(|_| harness.submit_request(CallSize::Small, index, "key", 1));
+        if harness.answers.len() <= 2 {
+            harness.run_until_idle();
+        }
+    }
+    while harness.answers.last().unwrap().is_none() {
+        let look_up = harness.look_ups.pop_front().unwrap();
+        let result = look_up.run(Ok(harness.store.get_reader()), &harness.manifest);
+        harness.acceptor.handle_look_up(result);
+        harness.collect_outputs();
+    }
+    assert!(
+        harness.list_unanswered_calls().len() > REPETITION_COUNT / 2,
+        "known issue: a look-up waits for all those of another token"
+    );
 }

@@ -107,9 +107,8 @@ async fn repeated_call_issues_no_token_before_or_after_its_revocation() {
     assert_eq!(cluster.reader.list_tokens().len(), 1);
 }
 
-#[tokio::test]
-async fn delayed_command_does_not_store_a_deleted_request_again() {
-    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+/// Returns the follower's reply to a submission that it proposes only after the leader's copy was deleted.
+async fn submit_across_deletion(cluster: &Cluster, leader: &Gateway, follower: &Gateway) -> Reply {
     let body = create_dsse_body("release");
     let submit = async |client: &Client| client.submit_request("group-0", "key", &body, 0).await;
     let barrier = Arc::new(Barrier::new(2));
@@ -120,10 +119,34 @@ async fn delayed_command_does_not_store_a_deleted_request_again() {
         cluster.commit_command(PRUNE_ALL);
         barrier.wait().await;
     };
-    let (delayed, ()) = tokio::join!(submit(&follower.client), sign_and_delete);
+    tokio::join!(submit(&follower.client), sign_and_delete).0
+}
+
+#[tokio::test]
+async fn delayed_command_does_not_store_a_deleted_request_again() {
+    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let delayed = submit_across_deletion(&cluster, &leader, &follower).await;
     delayed.expect_problem(503, "unavailable");
     assert_eq!(cluster.reader.get_totals().accepted_count, 1);
-    submit(&follower.client).await.expect_status(202);
+    let body = create_dsse_body("release");
+    (follower
+        .client
+        .submit_request("group-0", "key", &body, 0)
+        .await)
+        .expect_status(202);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a deleted request is stored again")]
+async fn known_issue_k33_delayed_command_of_version_4_stores_a_deleted_request_again() {
+    let cluster = Cluster::with_command_version(4);
+    let (cluster, leader, follower) = cluster.start_gateways(Default::default()).await;
+    submit_across_deletion(&cluster, &leader, &follower).await;
+    let accepted_count = cluster.reader.get_totals().accepted_count;
+    assert!(
+        accepted_count < 2,
+        "known issue: a deleted request is stored again"
+    );
 }
 
 #[tokio::test]

@@ -361,3 +361,54 @@ async fn http2_bodies_are_charged_while_authentication_waits() {
         assert_eq!(response.await.unwrap().status(), 401);
     }
 }
+
+/// Sends `cancelled_count` calls with their resets, and one further call, in one write. Returns whether
+/// that call is answered. An HTTP/2 library would not send a call that is cancelled so soon.
+async fn is_answered_after_cancellations(gateway: &Gateway, cancelled_count: u8) -> bool {
+    const HEADERS: u8 = 1;
+    const RST_STREAM: u8 = 3;
+    const SETTINGS: u8 = 4;
+    const GOAWAY: u8 = 7;
+    const END_STREAM_AND_HEADERS: u8 = 5;
+    let encode_frame = |kind, flags, stream_id, payload: &[u8]| {
+        [
+            &[0, 0, payload.len() as u8, kind, flags, 0, 0, 0, stream_id],
+            payload,
+        ]
+        .concat()
+    };
+    // `GET`, `http` and `/` in the static table of HPACK.
+    let encode_call = |id| encode_frame(HEADERS, END_STREAM_AND_HEADERS, id, &[0x82, 0x86, 0x84]);
+    let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    bytes.extend(encode_frame(SETTINGS, 0, 0, &[]));
+    let last_stream_id = 2 * cancelled_count + 1;
+    for stream_id in (1..last_stream_id).step_by(2) {
+        bytes.extend(encode_call(stream_id));
+        let reason = u32::from(h2::Reason::CANCEL).to_be_bytes();
+        bytes.extend(encode_frame(RST_STREAM, 0, stream_id, &reason));
+    }
+    bytes.extend(encode_call(last_stream_id));
+    let stream = tokio::net::TcpStream::connect(gateway.server.get_local_address());
+    let mut stream = stream.await.unwrap();
+    stream.write_all(&bytes).await.unwrap();
+    let mut header = [0; 9];
+    while stream.read_exact(&mut header).await.is_ok() && header[3] != GOAWAY {
+        if (header[3], header[8]) == (HEADERS, last_stream_id) {
+            return true;
+        }
+        let mut payload = vec![0; u16::from_be_bytes([header[1], header[2]]).into()];
+        stream.read_exact(&mut payload).await.unwrap();
+    }
+    false
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: cancelled calls close their connection")]
+async fn known_issue_k47_over_20_cancelled_calls_close_their_http2_connection() {
+    let (_cluster, leader, _) = Cluster::start(Default::default()).await;
+    assert!(is_answered_after_cancellations(&leader, 15).await);
+    assert!(
+        is_answered_after_cancellations(&leader, 30).await,
+        "known issue: cancelled calls close their connection"
+    );
+}

@@ -156,3 +156,17 @@ async fn responses_to_a_scoped_token_do_not_depend_on_other_groups() {
         [3, 1]
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the recent waits include backfill")]
+async fn known_issue_k54_recent_waits_of_the_status_include_backfill() {
+    let (cluster, leader, _) = Cluster::start(Default::default()).await;
+    let body = merge_fields(create_dsse_body("old"), json!({"priority": "backfill"}));
+    let reply = leader.client.submit_request("group-0", "old", &body, 0);
+    let unix_ms = sign_after(&cluster, &reply.await.expect_status(202), 357);
+    let summary = (cluster.reader).summarize_activity(&TokenScope::AllGroups, unix_ms);
+    assert!(
+        summary.recent_waits_ms.is_empty(),
+        "known issue: the recent waits include backfill"
+    );
+}

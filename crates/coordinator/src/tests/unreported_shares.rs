@@ -1,9 +1,13 @@
 //! Invalid shares whose coordinator has lost its link to the leader.
 
 use frostproof_dealer::{DealerOptions, Deployment};
-use frostproof_protocol::{Priority, wire::CoordinatorToGateway};
+use frostproof_protocol::{
+    Priority,
+    wire::{CoordinatorToGateway, GatewayToCoordinator},
+};
 
 use super::{
+    blame::acknowledge_transcripts,
     network::{Cryptography, Network, create_single_set_config, ms},
     retention::count_proven_shares,
     scripted_signer::Behavior,
@@ -101,5 +105,38 @@ fn known_issue_k1_cheater_that_delays_its_shares_spoils_attempts_until_the_first
     assert!(
         spoiled_count <= 3,
         "known issue: delayed invalid shares spoil more than three attempts: spoiled_count is {spoiled_count}"
+    );
+}
+
+/// Members 0 to 2 are excluded from another group. Each set needs two of them, and only member 0 cheats.
+#[test]
+#[should_panic(expected = "known issue: a suspect's valid share does not readmit it")]
+fn known_issue_k38_suspect_with_a_valid_share_is_omitted_until_the_next_dispatch() {
+    let mut network = Network::with_groups(create_single_set_config(), 2, 15, Cryptography::Real);
+    network.set_round_trip(0..2, ms(10));
+    network.start();
+    let exclude_member = |network: &mut Network, group_index, member| {
+        network.broadcast_from_gateway(GatewayToCoordinator::Excluded {
+            descriptor_hash: network.get_group(group_index).descriptor_hash,
+            member,
+        })
+    };
+    (0..3).for_each(|member| exclude_member(&mut network, 1, member));
+    for index in 11..15 {
+        network.deliver_input(0, Input::Disconnected(network.get_signer_key(index)));
+    }
+    network.set_behavior(0..1, Behavior::InvalidShare);
+    network.submit_requests(0, 1);
+    network.run_for(ms(500));
+    assert_eq!(count_proven_shares(&network), 1);
+    acknowledge_transcripts(&mut network);
+    exclude_member(&mut network, 0, 0);
+    network.run_for(ms(3000));
+    let signed_count = network.signed_count;
+    network.dispatch_request(0, 0);
+    network.wait_until_signed();
+    assert_eq!(
+        signed_count, 1,
+        "known issue: a suspect's valid share does not readmit it"
     );
 }

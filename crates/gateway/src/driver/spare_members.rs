@@ -218,3 +218,29 @@ impl Collector for NameCollector {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use frostproof_evidence::fixture::Fixture;
+    use frostproof_store::Store;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue: a member that has not enrolled is not named")]
+    fn known_issue_k53_weakest_groups_omit_members_that_have_not_enrolled() {
+        let mut document = Fixture::new(1, 5, 4, 5).manifest.get_document().clone();
+        document.signers[4].enrollment = None;
+        let manifest = Arc::new(Manifest::new(document).unwrap());
+        let store = Store::create_in_memory();
+        let reader = store.get_reader();
+        assert_eq!(reader.list_unenrolled_masks(&manifest)[0].len(), 1);
+        let outages = OutageTracker::new(Duration::ZERO)
+            .observe_view(&ClusterView::default(), Duration::from_secs(60));
+        let (_, members) = compare_groups(&reader, &manifest, &outages).unwrap();
+        assert!(
+            !members.is_empty(),
+            "known issue: a member that has not enrolled is not named"
+        );
+    }
+}

@@ -17,6 +17,7 @@ mod handover;
 mod harness;
 mod isolation;
 mod large_cases;
+mod large_deployments;
 mod large_requests;
 mod objections;
 mod repeated_denials;

@@ -426,3 +426,41 @@ async fn log_without_gate_records_is_complete_only_after_its_recovery() {
     cluster.crash_all().await;
     assert!(has_damaged_log(&cluster) && is_complete(&cluster, 1));
 }
+
+/// Without that digest, a gateway cannot tell a witness's checkpoint from one of entries that were rolled back.
+#[tokio::test]
+#[should_panic(expected = "known issue: a purged entry has no digest")]
+async fn known_issue_k34_compaction_removes_the_digest_that_would_show_a_rollback() {
+    let cluster = Cluster::launch(1).await;
+    cluster.commit_commands(0, 20, 100).await;
+    let (history, index) = cluster.get_replica(0).get_history().unwrap();
+    let digests = cluster.get_replica(0).get_entry_digests();
+    let expected = digests.find_digest(&history, index).unwrap();
+    let first_segment = cluster.list_segments(0)[0].clone();
+    cluster.commit_commands(0, 60, 50_000).await;
+    wait_until("compaction", || !first_segment.exists()).await;
+    assert_eq!(
+        digests.find_digest(&history, index),
+        Some(expected),
+        "known issue: a purged entry has no digest"
+    );
+}
+
+/// The log has no class for the small commands that would free space.
+#[tokio::test]
+#[should_panic(expected = "known issue: no command commits below the disk reserve")]
+async fn known_issue_k35_majority_at_its_disk_reserve_commits_no_small_command() {
+    let mut cluster = Cluster::launch(1).await;
+    cluster.commit_commands(0, 1, 20).await;
+    cluster.crash_all().await;
+    cluster.configs[0].settings.reserved_disk_bytes = u64::MAX;
+    cluster.start_node(0).await;
+    let wait_until_blocked = wait_until("the replica withdraws", || {
+        let status = cluster.get_status(0);
+        status.is_disk_blocked || status.gate == GateState::WaitingForDiskSpace
+    });
+    tokio::select! {
+        () = cluster.history.commit_command(cluster.get_replica(0), 20) => {}
+        () = wait_until_blocked => panic!("known issue: no command commits below the disk reserve"),
+    }
+}

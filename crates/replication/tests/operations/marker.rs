@@ -5,8 +5,9 @@ use std::fs;
 use std::path::Path;
 
 use frostproof_replication::{Error, GateState};
+use tokio_util::sync::CancellationToken;
 
-use crate::cluster::{Cluster, limit_duration, wait_until};
+use crate::cluster::{Cluster, PartitionConnector, limit_duration, wait_until};
 use crate::dead_peer::expect_declaration;
 use crate::support::{get_node_directory, get_node_name};
 
@@ -163,4 +164,37 @@ async fn declaration_outlasts_the_processes_and_stops_a_replica_with_a_marker() 
     cluster.start_node(2).await;
     let failure = limit_duration("failure", cluster.get_replica(2).wait_for_failure()).await;
     assert_eq!(failure, Error::DeclaredLost);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the gate waits for another follower")]
+async fn known_issue_k50_rebooted_follower_that_reaches_only_the_leader_stays_out() {
+    let mut cluster = launch_with_markers(3).await;
+    let (leader, followers) = cluster.wait_for_leader().await;
+    let partition = CancellationToken::new();
+    let connectors = [followers[1], followers[0]].map(|peer| PartitionConnector {
+        addresses: vec![cluster.configs[leader].peers[peer].address.clone()],
+        partition: partition.clone(),
+    });
+    let [rebooted_connector, other_connector] = connectors;
+    cluster.crash_node(followers[1]).await;
+    (cluster.start_node_with_connector(followers[1], other_connector)).await;
+    cluster
+        .wait_for_gate(followers[1], GateState::is_open)
+        .await;
+
+    cluster.crash_node(followers[0]).await;
+    partition.cancel();
+    fs::remove_file(get_marker_file(&cluster, followers[0])).unwrap();
+    cluster.commit_commands(leader, 3, 100).await;
+    (cluster.start_node_with_connector(followers[0], rebooted_connector)).await;
+    let is_waiting = |gate: &GateState| matches!(gate, GateState::WaitingForPeer { .. });
+    (cluster.wait_for_gate(followers[0], |gate| gate.is_open() || is_waiting(gate))).await;
+    // The gate asks the leader again meanwhile.
+    let wait_until_open = cluster.wait_for_gate(followers[0], GateState::is_open);
+    let result = tokio::time::timeout(std::time::Duration::from_secs(2), wait_until_open).await;
+    assert!(
+        result.is_ok(),
+        "known issue: the gate waits for another follower"
+    );
 }

@@ -353,3 +353,19 @@ fn proofs_count_against_the_audit_quota() {
     expect_share(&replies[5]);
     assert_declined(&replies[19], DeclineReason::AuditLogUnavailable);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a missing rule is not reported")]
+fn known_issue_k52_signer_that_lacks_a_publishers_rule_reports_nothing_to_approve() {
+    let (mut harness, job_key) = (start_with_policy(""), create_job_key(1));
+    load_publisher(&mut harness, false, "");
+    send_token(&mut harness, &job_key, 0);
+    let reply = send_job_request(&mut harness, &job_key).unwrap();
+    assert_declined(&reply, DeclineReason::Unauthorized);
+    harness.advance_time(Duration::from_secs(1));
+    assert_eq!(
+        harness.metrics.unapproved_groups.get(),
+        1,
+        "known issue: a missing rule is not reported"
+    );
+}

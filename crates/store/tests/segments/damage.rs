@@ -577,3 +577,42 @@ fn listing_passes_a_segment_only_once_no_gateway_has_it_and_names_its_requests()
         assert_eq!(items, expected_items);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: retention cannot pass a lost segment")]
+fn known_issue_k55_retention_deletes_nothing_after_a_segment_that_is_lost_for_good() {
+    let mut workload = Workload::new(6);
+    workload
+        .log
+        .push((Command::RaiseCommandVersion(COMMAND_VERSION), None));
+    add_finished_requests(&mut workload, 90);
+    let (directory, store) = workload.create_store(None);
+    remove_segment_files(directory.path(), 1);
+    let reader = store.get_reader();
+    let _ = reader.verify_deletable_requests(90);
+    assert_ne!(reader.get_deletable_end_sequence(), 0);
+    assert_eq!(
+        reader.get_deletable_end_sequence(),
+        90,
+        "known issue: retention cannot pass a lost segment"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: one damaged request keeps the store from answering")]
+fn known_issue_k56_damaged_recent_request_that_the_log_lacks_stops_a_sole_store() {
+    let workload = create_small_requests(3);
+    let (directory, store) = workload.create_store(None);
+    drop(store);
+    overwrite_value(directory.path(), &workload.requests[0].header.id.0);
+    let store = Store::open(directory.path()).unwrap();
+    assert_ne!(
+        repair_from_log(&store, &workload, workload.log.len() as u64),
+        0
+    );
+    assert_eq!(
+        store.get_reader().describe_awaited_repair(),
+        None,
+        "known issue: one damaged request keeps the store from answering"
+    );
+}

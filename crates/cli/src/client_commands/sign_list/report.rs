@@ -139,3 +139,46 @@ fn build_envelope(statement: &Statement, signed: &SignedRequest) -> DsseEnvelope
     };
     build_dsse_envelope(payload_type, payload, &signed.group_key, &signed.signature)
 }
+
+#[cfg(test)]
+mod tests {
+    use frostproof_client::SignRequest;
+    use frostproof_protocol::{PublicKey, Signature};
+
+    use super::*;
+
+    /// The second line's result has waited behind the first one's for the whole timeout.
+    #[test]
+    #[should_panic(expected = "known issue: one stalled line stops the run")]
+    fn known_issue_k49_timeout_of_one_line_stops_the_run_although_the_next_is_signed() {
+        let mut report = Report::new(Progress::new(None), Duration::ZERO);
+        let timeout = Error::Timeout {
+            id: None,
+            cause: "the group lacks members".to_owned(),
+        };
+        let signed = SignedRequest {
+            id: RequestId([0; 16]),
+            group_key: PublicKey([0; 32]),
+            signature: Signature([0; 64]),
+            attempt_count: 1,
+        };
+        for (number, result) in [(1, Err(timeout)), (2, Ok(signed))] {
+            let line = Line {
+                number,
+                size_bytes: 1,
+                fields: Fields::default(),
+            };
+            let statement = Statement::Dsse {
+                payload_type: "text/plain".to_owned(),
+                payload: Default::default(),
+            };
+            let request = SignRequest::new(format!("group-{number}").parse().unwrap(), statement);
+            report.encode_result(Ok((ValidLine(line, request), result)), &mut Vec::new());
+        }
+        assert_eq!(report.counts[&FileState::Signed], 1);
+        assert_eq!(
+            report.stop_cause, None,
+            "known issue: one stalled line stops the run"
+        );
+    }
+}

@@ -471,3 +471,45 @@ async fn restarted_coordinator_reports_its_serial_to_every_gateway() {
         wait_for_reports(Some(1)).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the gauge of an unready gateway is 1")]
+async fn known_issue_k51_gateway_that_cannot_verify_the_edition_exports_that_it_is_ready() {
+    let cluster = TestCluster::start(json!([])).await;
+    let config = &cluster.cluster.get_node("gateway-2").unwrap().config;
+    fs::remove_file(config.with_file_name("registry.pub")).unwrap();
+    let (urls, token) = (&cluster.cluster.gateway_urls, &cluster.cluster.token);
+    let client = Client::new(ClientOptions::new([&urls[0]], Some(token))).unwrap();
+    let edition = sign_edition(&cluster, |_| ()).unwrap();
+    // The call would also wait for that gateway.
+    tokio::spawn(async move { while client.publish_manifest(&edition).await.is_err() {} });
+    let http = frostproof_lab::http::create_client_builder()
+        .build()
+        .unwrap();
+    let fetch_text = async |path| {
+        let call = http.get(format!("{}{path}", urls[2])).bearer_auth(token);
+        call.send().await?.text().await
+    };
+    // The gauge is also 0 during an election, which `/readyz` would name instead.
+    let mut observation_count = 0;
+    let observe_gauge = async || {
+        let is_unready = fetch_text("/readyz")
+            .await?
+            .contains("no registry key is pinned");
+        let metrics = fetch_text("/metrics").await?;
+        let value =
+            (metrics.lines()).find_map(|line| line.strip_prefix("frostproof_gateway_ready "));
+        let is_gauge_set = value
+            .map(|value| value.starts_with('1'))
+            .filter(|_| is_unready);
+        observation_count += usize::from(is_gauge_set.is_some());
+        Ok(is_gauge_set.filter(|is_set| *is_set || observation_count >= 10))
+    };
+    let is_gauge_set = wait_until("the gateway is not ready", observe_gauge)
+        .await
+        .unwrap();
+    assert!(
+        !is_gauge_set,
+        "known issue: the gauge of an unready gateway is 1"
+    );
+}
