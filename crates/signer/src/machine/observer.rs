@@ -103,8 +103,8 @@ impl Signer {
         self.fetch_evidence();
     }
 
-    /// Returns `None` until a conflicting header has been read, and while the leader lacks an earlier
-    /// exclusion of the accused. The leader resends the case.
+    /// Returns `None` until a conflicting header or the stored bundles have been read. The leader resends
+    /// the case.
     fn answer_case(&mut self, case: &Case, check: CaseCheck) -> Option<CaseAnswer> {
         if !check.is_header_valid {
             return Some(CaseAnswer::Abstain);
@@ -117,8 +117,8 @@ impl Signer {
             Some(Conflict::AwaitingRead) => return None,
             None => {}
         }
-        if self.may_hold_unlisted_exclusion(&case.proof) {
-            return None;
+        if self.is_returning_exclusion(&case.proof)? {
+            return Some(CaseAnswer::Abstain);
         }
         if self.case_verdicts.get(&case_id).is_none()
             && let Some(conviction) = check.conviction

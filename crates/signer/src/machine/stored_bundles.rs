@@ -25,6 +25,8 @@ const RETURN_BYTES_PER_SECOND: u32 = 256 << 10;
 
 /// The driver reports no unreadable bundle, so a case waits this long for the next load to finish.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this time a member accuses again, so that a bundle which is never committed blocks no case (P4).
+const ABSTENTION_TIMEOUT: Duration = MAX_RETURN_TIMEOUT.saturating_mul(2);
 
 /// A request to the driver, by evidence id. Operations run in order, and nothing waits for them.
 #[derive(Debug)]
@@ -77,6 +79,8 @@ pub(super) struct StoredBundles {
     /// Those that a case has asked for, and the time of the last request or load of one.
     loading_ids: BTreeSet<Hash>,
     last_load_at: Duration,
+    /// For each unlisted bundle about whose member a case has arrived. A new leader extends none.
+    abstention_deadlines: BTreeMap<Hash, Duration>,
     /// The present leader's listing.
     listed_ids: BTreeSet<Hash>,
     listing_number: ListingNumber,
@@ -119,6 +123,7 @@ impl StoredBundles {
     pub fn set_listing(&mut self, listed_ids: &[Hash], operator_key: &PublicKey) {
         self.listed_ids = listed_ids.iter().copied().collect();
         self.listing_number += 1;
+        (self.abstention_deadlines).retain(|id, _| !self.listed_ids.contains(id));
         let mut unlisted_ids =
             Vec::from_iter(self.evidence_ids.difference(&self.listed_ids).copied());
         let first_index = unlisted_ids.partition_point(|id| id.0 < operator_key.0);
@@ -149,6 +154,7 @@ impl StoredBundles {
 
     /// Stops returning a bundle. The leader's announcement of it is the acknowledgement.
     pub fn mark_listed(&mut self, evidence_id: &Hash) {
+        self.abstention_deadlines.remove(evidence_id);
         for queue in &mut self.queues {
             queue.remove_id(evidence_id);
         }
@@ -259,12 +265,22 @@ impl Signer {
         });
     }
 
-    /// Returns whether a case must stay unanswered, since its accused may have a bundle that the leader
-    /// lacks. Accusations would form a second bundle, and the first that the leader commits is final.
-    pub(super) fn may_hold_unlisted_exclusion(&mut self, proof: &InvalidShareProof) -> bool {
+    /// Returns whether to abstain, since the accused has a bundle that the leader lacks. Accusations would
+    /// form a second bundle, and the first that the leader commits is final. Returns `None` while the
+    /// bundles that could be that one are loading.
+    pub(super) fn is_returning_exclusion(&mut self, proof: &InvalidShareProof) -> Option<bool> {
         let (bundles, now) = (&mut self.stored_bundles, self.now.monotonic);
         if let Some(&evidence_id) = bundles.ids_by_subject.get(&proof.into()) {
-            return (bundles.queues.iter_mut()).any(|queue| queue.prioritize_id(evidence_id));
+            let is_unlisted =
+                (bundles.queues.iter_mut()).any(|queue| queue.prioritize_id(evidence_id));
+            let deadlines = &mut bundles.abstention_deadlines;
+            return Some(
+                is_unlisted
+                    && now
+                        < *deadlines
+                            .entry(evidence_id)
+                            .or_insert(now + ABSTENTION_TIMEOUT),
+            );
         }
         let unloaded_ids = Vec::from_iter(
             (bundles.iter_unlisted_ids().copied()).filter(|id| bundles.unloaded_ids.contains(id)),
@@ -277,7 +293,8 @@ impl Signer {
             self.push_bundle_operation(BundleOperation::Load(evidence_id));
         }
         let bundles = &self.stored_bundles;
-        !bundles.loading_ids.is_empty() && now < bundles.last_load_at + LOAD_TIMEOUT
+        (bundles.loading_ids.is_empty() || now >= bundles.last_load_at + LOAD_TIMEOUT)
+            .then_some(false)
     }
 
     /// Keeps a verified bundle from a gateway, in place of any other for its subject. Returns it

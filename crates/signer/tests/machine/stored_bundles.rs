@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use frostproof_protocol::{
     Canonical, Case, Evidence, ExclusionBundle, Statement,
-    wire::{GatewayToSigner, SignerToGateway},
+    wire::{CaseAnswer, GatewayToSigner, SignerToGateway},
 };
 use frostproof_signer::{
     Incoming, NoHooks, Policy, SignerOptions,
     fixture::{Harness, create_statement},
 };
 
-use crate::{create_peers, expect_share, start_signer};
+use crate::{create_peers, expect_share, observer::submit_case, start_signer};
 
 fn announce_exclusion(harness: &mut Harness, accused: usize) -> Evidence {
     let request = harness.create_request(0, "a");
@@ -261,17 +261,24 @@ fn rejected_bundle_that_a_restored_leader_lacks_blocks_no_new_group() {
     }
 }
 
-/// Sends a case twice, as the leader does, and returns whether the signer has answered.
-fn is_case_answered(harness: &mut Harness, case: &Case) -> bool {
+/// Sends a case twice, as the leader does, and returns whether the signer has accused.
+fn is_member_accused(harness: &mut Harness, case: &Case) -> bool {
     for _ in 0..2 {
         harness.send_from_gateway(0, GatewayToSigner::Case(Box::new(case.clone())));
     }
-    (harness.gateway_messages.drain(..))
-        .any(|(_, message)| matches!(message, SignerToGateway::CaseAnswer { .. }))
+    (harness.gateway_messages.drain(..)).any(|(_, message)| {
+        matches!(
+            message,
+            SignerToGateway::CaseAnswer {
+                answer: CaseAnswer::Accuse(_),
+                ..
+            }
+        )
+    })
 }
 
 #[test]
-fn answers_no_case_about_a_member_whose_bundle_the_leader_lacks() {
+fn accuses_no_member_whose_bundle_the_leader_lacks() {
     for is_restarted in [false, true] {
         let mut harness = start_signer();
         let bundles = [1, 2, 3].map(|accused| announce_exclusion(&mut harness, accused));
@@ -281,12 +288,12 @@ fn answers_no_case_about_a_member_whose_bundle_the_leader_lacks() {
             harness = restart_signer(harness);
         }
         harness.announce_leader(0, 2);
-        let is_answered = cases
+        let is_accused = cases
             .each_ref()
-            .map(|case| is_case_answered(&mut harness, case));
-        assert_eq!(is_answered, [false, false, false, true]);
+            .map(|case| is_member_accused(&mut harness, case));
+        assert_eq!(is_accused, [false, false, false, true]);
         harness.send_from_gateway(0, GatewayToSigner::Evidence(bundles[0].clone()));
-        assert!(is_case_answered(&mut harness, &cases[0]));
+        assert!(is_member_accused(&mut harness, &cases[0]));
     }
 }
 
@@ -299,7 +306,21 @@ fn unreadable_bundle_delays_a_case_only_briefly() {
     let mut harness = restart_signer(harness);
     harness.bundles.clear();
     harness.announce_leader(0, 2);
-    assert!(!is_case_answered(&mut harness, &case));
+    assert!(!is_member_accused(&mut harness, &case));
     harness.advance_time(Duration::from_secs(2));
-    assert!(is_case_answered(&mut harness, &case));
+    assert!(is_member_accused(&mut harness, &case));
+}
+
+#[test]
+fn bundle_that_no_leader_commits_blocks_no_case_for_good() {
+    let mut harness = start_signer();
+    announce_exclusion(&mut harness, 1);
+    let request = harness.create_request(0, "b");
+    let case = harness.peers.create_case(&request, 1).unwrap();
+    for term in [2, 3] {
+        harness.announce_leader(0, term);
+        assert_eq!(submit_case(&mut harness, &case), CaseAnswer::Abstain);
+        harness.advance_time(Duration::from_secs(60));
+    }
+    assert!(is_member_accused(&mut harness, &case));
 }
