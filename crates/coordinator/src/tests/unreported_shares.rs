@@ -88,6 +88,43 @@ fn known_issue_k1_cheater_spoils_an_attempt_at_each_coordinator_that_cannot_repo
     );
 }
 
+/// Every set has the cheater, which another group has excluded. The leader dispatches the blocked
+/// request to each coordinator while the transcripts wait behind those of other groups.
+#[test]
+#[should_panic(expected = "known issue: each coordinator selects a known cheater")]
+fn known_issue_k1_needed_cheater_spoils_an_attempt_at_each_coordinator() {
+    let options = DealerOptions {
+        group_count: 2,
+        signer_count: 15,
+        coordinator_count: 4,
+        ..DealerOptions::default()
+    };
+    let deployment = Deployment::generate(&options).unwrap();
+    let config = create_single_set_config();
+    let mut network = Network::with_deployment(config, &deployment, Cryptography::Real, 1);
+    network.start();
+    network.set_behavior(0..1, Behavior::InvalidShare);
+    network.broadcast_from_gateway(GatewayToCoordinator::Excluded {
+        descriptor_hash: network.get_group(1).descriptor_hash,
+        member: 0,
+    });
+    network.create_request(0, Priority::Normal);
+    for coordinator_index in 0..4 {
+        for signer_index in 10..15 {
+            let input = Input::Disconnected(network.get_signer_key(signer_index));
+            network.deliver_input(coordinator_index, input);
+        }
+        network.dispatch_request(coordinator_index, 0);
+        network.run_for(ms(500));
+    }
+    assert!(has_transcript(&network));
+    let spoiled_count = network.signers[0].package_count;
+    assert!(
+        spoiled_count <= 3,
+        "known issue: each coordinator selects a known cheater: spoiled_count is {spoiled_count}"
+    );
+}
+
 /// The leader repeats the dispatch, because five members decline and every set has the cheater.
 #[test]
 #[should_panic(expected = "known issue: delayed invalid shares spoil more than three attempts")]
