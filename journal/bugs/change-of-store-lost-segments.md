@@ -14,3 +14,5 @@ A gateway with archived segments refuses to start without `[archive]`. [The opti
 **Cost.** The objects pass through the gateways. An operator whose old store is gone must delete the file before a repair.
 
 **Tests.** `previous_store_is_needed_until_its_objects_are_copied`, `missing_object_is_noted_as_damage_without_a_read`, `history_follows_a_change_of_the_store_and_a_restore_needs_no_object_of_its_original`.
+
+An independent check then found that a restore from a data directory ignored that directory's list of stores, and called their segments lost. It inherits the list now (`restore_from_a_directory_reads_the_store_that_its_source_used`).

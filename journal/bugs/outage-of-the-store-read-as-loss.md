@@ -13,7 +13,9 @@ A joining gateway without a store asks again for the data of a segment of which 
 
 A marker object would prove more than a listing: an empty mount point that the `url` names directly still reads as an empty store. It was not built, since existing stores have none, and a store that was recreated empty must be repairable.
 
-**Still so.** A source of release 0.4.0 answers as before. A joining gateway with `[archive]` takes only index files while it cannot list its store, so that an outage blocks no replacement. Its source has verified those objects, and its own listing checks them later.
+**Still so.** A source of release 0.4.0 answers as before.
+
+**A wrong guess.** At first a joining gateway with `[archive]` took only index files while it could not list its store, so that an outage would block no replacement. An independent check replaced all gateways by ones that named another store, which was not up yet, and lost the history. Such a gateway now asks for the data too (`joining_gateway_takes_the_data_while_it_cannot_list_its_store`).
 
 **Cost.** A missing object takes three calls and one more for each other prefix, instead of one. During an outage, `--skip-lost-segments` and `--accept-data-loss` no longer pass over archived segments.
 

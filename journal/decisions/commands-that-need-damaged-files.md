@@ -27,7 +27,9 @@ A waiting gateway looks to its peers like one with a blocked disk, which the fai
 
 Keeping deleted files until every gateway has applied the deletion would let a dead gateway suspend retention. Installing a snapshot in the running process needs the lock that the waiting `apply` holds.
 Replacing the state under a running maintenance is dangerous: a pass that had read the old count of segments would take all of them for deleted. So the gateway writes a marker and restarts, and the start installs an empty state.
-Only a peer's positive answer causes that, never its silence. That peer has applied more than this gateway, so it has all that this one has acknowledged.
+Only positive answers cause that, never silence. The first version took one peer's answer, and argued that this peer has all that the gateway has acknowledged. An independent check refuted that:
+a gateway that waits in `apply` still appends, and the start discards a purged log with the state. With the third gateway down, 205 signed requests were left in one log, and the cluster stopped.
+Now the peers that confirm the deletion must be a majority without this gateway (`value_of_one_peer_is_no_majority_without_the_replica_that_asks`). So one of two gateways never replaces its own state.
 
 ## A recent request without a peer (K18)
 

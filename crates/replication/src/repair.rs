@@ -103,15 +103,20 @@ pub(crate) async fn repair_from_peers(
     }
 }
 
-/// Returns once a member has supplied a value for `key`, or none can.
-pub(crate) async fn has_peer_value(peers: &PeerTable, key: Bytes) -> bool {
-    let members = peers.list_members();
-    let reads = members
-        .iter()
-        .map(|(_, peer)| read_peer_value(peer, key.clone()));
-    let mut reads = FuturesUnordered::from_iter(reads);
-    while let Some(result) = reads.next().await {
-        if matches!(result, Ok(Some(_))) {
+/// Returns once the peers that have supplied a value for `key` are a majority without this replica, or cannot be.
+pub(crate) async fn has_majority_value(peers: &PeerTable, key: Bytes) -> bool {
+    let membership = peers.get_membership();
+    let find_holder = async |public_key| {
+        let value = read_peer_value(&*peers.find_client(&public_key)?, key.clone()).await;
+        value.ok()?.map(|_| public_key)
+    };
+    let voter_keys = (membership.list_voters().peers.into_iter()).map(|voter| voter.public_key);
+    let peer_keys = voter_keys.filter(|public_key| *public_key != peers.own_key);
+    let mut reads = FuturesUnordered::from_iter(peer_keys.map(find_holder));
+    let mut holder_keys = Vec::new();
+    while let Some(holder_key) = reads.next().await {
+        holder_keys.extend(holder_key);
+        if membership.has_majority(|public_key| holder_keys.contains(public_key)) {
             return true;
         }
     }

@@ -280,10 +280,11 @@ impl Replica {
         repair::repair_from_peers(&storage.applier, &peers, &self.last_repair_source, key).await
     }
 
-    /// Returns whether the [`ValueStore`](crate::ValueStore) of a connected peer has a value for `key`.
-    pub async fn has_peer_value(&self, key: Bytes) -> bool {
+    /// Returns whether the connected peers whose [`ValueStore`](crate::ValueStore) has a value for `key` are
+    /// a majority of the voters without this replica.
+    pub async fn has_majority_value(&self, key: Bytes) -> bool {
         match self.peers.upgrade() {
-            Some(peers) => repair::has_peer_value(&peers, key).await,
+            Some(peers) => repair::has_majority_value(&peers, key).await,
             None => false,
         }
     }

@@ -1,7 +1,7 @@
 //! Records in `data_dir` which object stores may hold the only copy of a segment, so that a change of
 //! `[archive]` loses none.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use frostproof_provision::files::{Access, read_file, replace_file};
@@ -43,6 +43,18 @@ impl ArchiveStores {
         Self {
             path: config.data_dir.join(FILE_NAME),
             configured,
+        }
+    }
+
+    /// Records the stores of the data directory `source`, whose objects a restore may need.
+    pub(super) fn inherit_stores(&self, source: &Path) -> anyhow::Result<()> {
+        let source_stores = Self {
+            path: source.join(FILE_NAME),
+            configured: None,
+        };
+        match source_stores.read_stores()? {
+            stores if stores.is_empty() || self.configured.is_none() => Ok(()),
+            stores => self.write_stores(stores),
         }
     }
 

@@ -22,7 +22,7 @@ const DELETION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Why no copy of an awaited value will arrive.
 pub(super) enum Unrepairable {
-    /// Retention has deleted it at a peer, whose state thus replaces everything that this one has applied.
+    /// Retention has deleted it at a majority, whose state thus replaces everything that this one has applied.
     DeletedAtPeer,
     /// This many are of recent requests, which no backup's segment has, and this gateway has no peer.
     OnlyCopy(usize),
@@ -96,7 +96,10 @@ impl ScrubTask {
     }
 }
 
-/// Returns once a peer has deleted a value that stays awaited. The first key suffices: retention deletes in
+/// Returns once a majority has deleted a value that stays awaited. The restart can discard this gateway's
+/// log too, so the cluster must not need it.
+///
+/// The first key suffices: retention deletes in
 /// the order of the keys of each kind, and a repaired key makes room for the next.
 async fn wait_for_deletion(scrubber: &Scrubber, replica: &Replica) {
     let find_first_key = || scrubber.list_awaited_keys().into_iter().next();
@@ -104,7 +107,7 @@ async fn wait_for_deletion(scrubber: &Scrubber, replica: &Replica) {
         let key = find_first_key();
         sleep(DELETION_CHECK_INTERVAL).await;
         if let Some(key) = key.filter(|key| find_first_key().as_ref() == Some(key)) {
-            let has_deletion = replica.has_peer_value(ValueQuery::Deletion(&key).build_key());
+            let has_deletion = replica.has_majority_value(ValueQuery::Deletion(&key).build_key());
             if timeout(MAX_RETRY_INTERVAL, has_deletion).await == Ok(true) {
                 return;
             }

@@ -73,6 +73,9 @@ pub async fn restore_source(
         [staging.get_path(), data_dir].map(|path| path.metadata().map(|metadata| metadata.uid()));
     check_user(caller_uid?, owner_uid?)?;
     let (incarnation_id, archive_stores) = (rand::random(), ArchiveStores::new(config));
+    if source.is_dir() {
+        archive_stores.inherit_stores(source)?;
+    }
     let (archive, new_prefix) = (archive_stores.open_new_prefix(incarnation_id)?).unzip();
     let [state_directory, log_directory] = names.map(|name| staging.get_path().join(name));
     replica_config.data_dir = log_directory;

@@ -86,3 +86,24 @@ async fn only_the_replica_that_a_majority_contradicts_has_a_different_value() {
     assert_eq!(compare_value(0).await, ValueComparison::Equal);
     assert_eq!(compare_value(2).await, ValueComparison::Different);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn value_of_one_peer_is_no_majority_without_the_replica_that_asks() {
+    let cluster = Cluster::launch(3).await;
+    let has_majority = || {
+        cluster
+            .get_replica(2)
+            .has_majority_value(Bytes::from(FILE_KEY))
+    };
+    for node_index in 0..3 {
+        write_file(&cluster, node_index, FILE_KEY, "deleted");
+    }
+    let wait_for_links = async {
+        while !has_majority().await {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    };
+    limit_duration("both peers answer", wait_for_links).await;
+    fs::remove_file(get_node_directory(&cluster.configs[1]).join(FILE_KEY)).unwrap();
+    assert!(!has_majority().await);
+}

@@ -72,9 +72,12 @@ impl SegmentStore {
             let name = record.get_name().into();
             let parts = match &listing {
                 Ok(listing) if listing.own_names.contains(&name) => [Part::Index, Part::Data],
-                Ok(listing) if !listing.other_names.contains(&name) => [Part::Data, Part::Index],
                 // A source without a local copy has verified an object, and the reconciliation checks it.
-                Ok(_) | Err(_) => [Part::LocalData, Part::Index],
+                Ok(listing) if listing.other_names.contains(&name) => {
+                    [Part::LocalData, Part::Index]
+                }
+                // After a failed listing too, since the source's store need not be this gateway's.
+                Ok(_) | Err(_) => [Part::Data, Part::Index],
             };
             MissingPart {
                 keys: parts.map(|part| part.build_key(record.number)).into(),

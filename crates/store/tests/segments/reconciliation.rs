@@ -238,3 +238,16 @@ fn joining_gateway_takes_the_data_that_its_own_store_lacks() {
         workload.compare_with(&target).unwrap();
     }
 }
+
+#[test]
+fn joining_gateway_takes_the_data_while_it_cannot_list_its_store() {
+    let (workload, directory) = (Workload::with_segments(70), tempfile::tempdir().unwrap());
+    let [objects, other_objects] = [(); 2].map(|()| FaultyStore::default());
+    let (_source_directory, mut source) = workload.create_store(objects.create_archive());
+    run_maintenance(&source);
+    let unmounted_archive = (other_objects.create_archive())
+        .map(|archive| archive.require_directory(directory.path().join("unmounted")));
+    let mut target = Store::open_with_archive(directory.path(), unmounted_archive).unwrap();
+    transfer_snapshot(&mut source, &mut target, usize::MAX);
+    workload.compare_with(&target).unwrap();
+}

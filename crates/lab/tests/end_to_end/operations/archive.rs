@@ -397,6 +397,29 @@ async fn history_follows_a_change_of_the_store_and_a_restore_needs_no_object_of_
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_from_a_directory_reads_the_store_that_its_source_used() -> Result<()> {
+    let cluster = TestCluster::start(json!([])).await;
+    let [old_store, new_store] = ["old", "new"].map(|name| cluster.cluster.directory.join(name));
+    let [old_settings, new_settings] = [&old_store, &new_store].map(|store| {
+        fs::create_dir(store).unwrap();
+        format!("url = \"file://{}\"", store.display())
+    });
+    restart_with_archive(&cluster, &old_settings).await?;
+    sign_large_requests(&cluster, 0..3 * REQUESTS_PER_SEGMENT + 1).await?;
+    wait_until_archived(&cluster, 1).await?;
+    cluster.kill_nodes(&GATEWAYS)?;
+    let source = cluster.cluster.directory.join("source");
+    let data_dir = &cluster.cluster.get_node(GATEWAYS[0])?.data_dir;
+    fs::rename(data_dir, &source)?;
+    fs::create_dir(data_dir)?;
+    write_archive_settings(&cluster, GATEWAYS[0], Some(&new_settings))?;
+    restore_backup(&load_config(&cluster, GATEWAYS[0]), &source).await?;
+    let objects = LocalFileSystem::new_with_prefix(&new_store)?;
+    assert_eq!(objects.list(None).try_collect::<Vec<_>>().await?.len(), 1);
+    Ok(())
+}
+
 /// Listens only on the loopback address, and returns the endpoint.
 fn start_seaweedfs(directory: &Path, process_group: &ProcessGroup) -> Result<(Child, String)> {
     fs::create_dir(directory)?;
