@@ -6,6 +6,6 @@
 
 **Cause.** It compared the keys only when it verified the result. The programs for git and rpm compare them first.
 
-**Fix.** It fetches the group's key and compares it before it submits. That costs one call for each signature.
+**Fix.** It compares the group's key before it submits. The first version fetched that key with the timeout of a look-up, so an outage of 15 s failed it, which an independent check found. It now takes the key that the signing call would use, with that call's timeout.
 
-**Test.** `test_signer_returns_no_signature_under_another_key`.
+**Tests.** `test_signer_waits_for_the_key_as_long_as_for_the_signature`, `test_signer_returns_no_signature_under_another_key`.

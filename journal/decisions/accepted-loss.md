@@ -15,3 +15,6 @@
 | | The admin's period becomes forever | Chosen. `retention_days` has no effect from then on, and the API reports `set_by_admin`. |
 
 The options were compared by reading, and only the chosen ones were built.
+
+**A hole in the first version.** A replica in the boot gate kept the new incarnation's term only in memory. An independent check restarted the remaining gateways before their gate opened, and the revoked token signed again.
+The term is now synced to `log/min-term` before the declaration succeeds. Writing it as a vote would race with the gate's own vote and with the start of Raft. Test: `loss_is_applied_although_the_replicas_restart_before_they_pass_the_gate`.

@@ -9,7 +9,13 @@ from tuf.api.metadata import Metadata, Root, Snapshot, TargetFile, Targets, Time
 from tuf.ngclient import FetcherInterface, Updater
 
 from cluster import run_cluster
-from frostproof import InvalidSignatureError, RejectedError, read_requester_key
+from frostproof import (
+    Client,
+    ClientTimeoutError,
+    InvalidSignatureError,
+    RejectedError,
+    read_requester_key,
+)
 from frostproof.tuf import FrostproofSigner
 
 
@@ -96,3 +102,18 @@ def test_signer_names_the_cause_of_bad_input(cluster, monkeypatch):
     monkeypatch.delenv("FROSTPROOF_URL", raising=False)
     with pytest.raises(ValueError, match="set FROSTPROOF_URL"):
         Signer.from_priv_key_uri(uri, key).sign(b"payload")
+
+
+def test_signer_waits_for_the_key_as_long_as_for_the_signature(raw_cluster, monkeypatch):
+    client = Client(raw_cluster.urls, raw_cluster.token)
+    _, key = import_key(raw_cluster, "group-0")
+    execute_call, errors = client._gateways.execute_call, [ClientTimeoutError("an outage", None)]
+
+    def fail_first_call(*arguments, **options):
+        if errors:
+            raise errors.pop()
+        return execute_call(*arguments, **options)
+
+    monkeypatch.setattr(client._gateways, "execute_call", fail_first_call)
+    signer = FrostproofSigner("group-0", key, client=client, timeout_seconds=3600)
+    key.verify_signature(signer.sign(b"after an outage"), b"after an outage")

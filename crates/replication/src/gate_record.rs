@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -26,6 +26,7 @@ pub(crate) const KEY_FILE_NAME: &str = "key";
 pub(crate) const STOLEN_KEYS_FILE_NAME: &str = "stolen-keys";
 const FORK_FILE_NAME: &str = "fork";
 const UNCONFIRMED_FILE_NAME: &str = "unconfirmed-peers";
+const MIN_TERM_FILE_NAME: &str = "min-term";
 const MEMBERSHIPS_FILE_NAME: &str = "memberships";
 /// Release 0.3.0 reads it before the log, and stops if it cannot decode it. No later release reads it.
 const RELEASE_0_3_FILE_NAME: &str = "removed-learners";
@@ -84,6 +85,7 @@ pub(crate) struct GateRecord {
     fork_record: Option<ForkRecord>,
     membership_history: Mutex<MembershipHistory>,
     has_unconfirmed_peers: AtomicBool,
+    min_term: AtomicU64,
     is_release_0_3_excluded: AtomicBool,
     /// The first error that stops the replica.
     failure: SetOnce<String>,
@@ -116,6 +118,7 @@ impl GateRecord {
             has_unconfirmed_peers: AtomicBool::new(
                 read_value(&directory.join(UNCONFIRMED_FILE_NAME))?.unwrap_or_default(),
             ),
+            min_term: AtomicU64::new(read_value(&directory.join(MIN_TERM_FILE_NAME))?.unwrap_or(0)),
             is_release_0_3_excluded: AtomicBool::new(false),
             failure: SetOnce::new(),
         })
@@ -128,6 +131,7 @@ impl GateRecord {
             KEY_FILE_NAME,
             FORK_FILE_NAME,
             UNCONFIRMED_FILE_NAME,
+            MIN_TERM_FILE_NAME,
             MEMBERSHIPS_FILE_NAME,
         ] {
             match fs::remove_file(directory.join(name)) {
@@ -208,6 +212,21 @@ impl GateRecord {
     pub fn set_unconfirmed_peers(&self, has_unconfirmed_peers: bool) -> io::Result<()> {
         self.write_value(UNCONFIRMED_FILE_NAME, &has_unconfirmed_peers)?;
         (self.has_unconfirmed_peers).store(has_unconfirmed_peers, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Returns the first term of the last incarnation that a declaration has begun, or 0.
+    pub fn get_min_term(&self) -> u64 {
+        self.min_term.load(Ordering::Relaxed)
+    }
+
+    /// Blocks until the change is durable.
+    pub fn raise_min_term(&self, term: u64) -> io::Result<()> {
+        let _writer = self.writer.lock();
+        if term > self.get_min_term() {
+            self.write_value(MIN_TERM_FILE_NAME, &term)?;
+            self.min_term.store(term, Ordering::Relaxed);
+        }
         Ok(())
     }
 

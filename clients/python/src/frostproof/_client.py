@@ -186,6 +186,13 @@ class Client:
             thread_count,
         )
 
+    def _wait_for_group_key(self, group: str, timeout_seconds: float) -> bytes:
+        """Return the key that `sign_request` would verify with."""
+        lookups = self._start_key_lookups({group}, compute_deadline(timeout_seconds), 1)
+        if lookups.groups and (error := lookups.take_results(is_blocking=True)[group]):
+            raise error
+        return self._group_keys[group]
+
     def _verify_result(
         self, request: SignRequest, status: RequestStatus | FrostproofError
     ) -> SignedRequest | FrostproofError:

@@ -93,7 +93,7 @@ class FrostproofSigner(Signer):
     def _sign_payload(self, client: Client, payload: bytes) -> Signature:
         request = self._prepare_request(SignRequest(self._group, RawStatement(payload)))
         expected_key = bytes.fromhex(self._public_key.keyval["public"])
-        group_key = parse_public_key(client.get_public_key(request.group, "hex"))
+        group_key = client._wait_for_group_key(request.group, self._timeout_seconds)
         if group_key != expected_key:
             raise InvalidSignatureError(
                 f"nothing was requested: public_key is {expected_key.hex()}, but "

@@ -68,6 +68,12 @@ fn ambiguous_statement_fails_the_check_and_does_not_verify() {
         ),
         (replace_text("subject", "Subject"), "Subject"),
         (format!(r#"{subject},"subject":[]"#), "subject"),
+        (
+            format!(
+                r#"{subject},"subject":[],"predicate":{{"$serde_json::private::RawValue":"x"}}"#
+            ),
+            "subject",
+        ),
         (format!(r#"{subject},"_TYPE":"b""#), "_TYPE"),
         (
             format!(r#"{subject},"predicateType":"a:1","predicateType":"b:1""#),

@@ -4,13 +4,13 @@
 //! persisted them before it answers.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use openraft::raft::VoteRequest;
 use parking_lot::Mutex;
 
 use super::sweep::{Sweep, SweepError};
 use crate::Error;
+use crate::blocking::run_blocking;
 use crate::error::CallError;
 use crate::gate_record::{Fence, Fences};
 use crate::history::compute_incarnation_term;
@@ -40,8 +40,6 @@ pub(crate) struct Declarations {
     prober: Arc<Prober>,
     /// The replicas that were declared lost since this start.
     lost_keys: Mutex<Vec<PublicKey>>,
-    /// The first term of the incarnation that a declaration has begun since this start, or 0.
-    min_term: AtomicU64,
     witnesses: Option<Arc<dyn Witnesses>>,
 }
 
@@ -50,20 +48,20 @@ impl Declarations {
         Self {
             prober,
             lost_keys: Mutex::default(),
-            min_term: AtomicU64::default(),
             witnesses,
         }
     }
 
     /// Returns the ballot that G3 has to reach.
     pub(super) fn get_min_ballot(&self) -> Option<Ballot> {
-        let term = self.min_term.load(Ordering::Relaxed);
+        let term = self.prober.storage.gate.get_min_term();
         (term > 0).then_some(Ballot { term, node_id: 0 })
     }
 
-    /// On return, this replica helps no leader of an earlier incarnation.
+    /// On return, this replica helps no leader of an earlier incarnation, even after a restart.
     pub async fn start_incarnation(&self, term: u64) -> Result<(), CallError> {
-        self.min_term.fetch_max(term, Ordering::Relaxed);
+        let gate = self.prober.storage.gate.clone();
+        (run_blocking(move || gate.raise_min_term(term)).await).map_err(CallError::from_failure)?;
         self.raise_vote().await
     }
 

@@ -5,6 +5,7 @@ use frostproof_replication::{Error, GateState, OperatorClient, has_complete_log}
 use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::foreign_peers::launch_with_spare_machine;
 use crate::support::{LOSS_COMMAND_ID, get_node_directory, get_node_name};
+use crate::witness::TestWitness;
 
 async fn declare_lost(
     cluster: &Cluster,
@@ -195,6 +196,26 @@ async fn loss_is_applied_although_the_remaining_replicas_have_a_leader() {
         cluster.assert_nothing_lost().await;
         assert!(has_applied_loss(&cluster, leader) && has_applied_loss(&cluster, followers[0]));
     }
+}
+
+#[tokio::test]
+async fn loss_is_applied_although_the_replicas_restart_before_they_pass_the_gate() {
+    let mut cluster = Cluster::launch(3).await;
+    cluster.crash_all().await;
+    for index in 0..2 {
+        cluster.configs[index].witnesses = Some(std::sync::Arc::<TestWitness>::default());
+        cluster.start_node(index).await;
+    }
+    expect_declaration(&cluster, 0, &[2], true, Ok(())).await;
+    for index in 0..2 {
+        cluster.crash_node(index).await;
+        cluster.configs[index].witnesses = None;
+    }
+    cluster.erase_disk(2);
+    cluster.start_all().await;
+    cluster.commit_commands(0, 1, 100).await;
+    cluster.assert_nothing_lost().await;
+    assert!((0..3).all(|index| has_applied_loss(&cluster, index)));
 }
 
 #[tokio::test]
