@@ -7,6 +7,7 @@ One entry for each key decision, with its options, figures and failures.
 | entry | subject |
 | --- | --- |
 | [acceptance](decisions/acceptance.md) | Acceptance as one state machine |
+| [accepted-loss](decisions/accepted-loss.md) | One command for every accepted loss |
 | [adversary-testing](decisions/adversary-testing.md) | Testing against adversaries |
 | [approvals](decisions/approvals.md) | Members approve requesters and formats |
 | [arithmetic](decisions/arithmetic.md) | Arithmetic of the signing path |
@@ -15,6 +16,7 @@ One entry for each key decision, with its options, figures and failures.
 | [backfill-at-the-gateway](decisions/backfill-at-the-gateway.md) | Backfill at the gateway |
 | [backfill-window](decisions/backfill-window.md) | One window for backfill |
 | [backup-and-restore](decisions/backup-and-restore.md) | Backup, restore and a full disk |
+| [backup-verification](decisions/backup-verification.md) | What a verified backup means |
 | [ban-dismissal](decisions/ban-dismissal.md) | A ban dismisses all of its coordinator's cases |
 | [baseline](decisions/baseline.md) | The baseline |
 | [batch-arithmetic](decisions/batch-arithmetic.md) | Arithmetic for batches, and for processors without IFMA |
@@ -28,7 +30,9 @@ One entry for each key decision, with its options, figures and failures.
 | [client-hedging](decisions/client-hedging.md) | Hedging in the clients |
 | [client-retries](decisions/client-retries.md) | Retries in the client and in `frostproof sign` |
 | [clients-across-regions](decisions/clients-across-regions.md) | Clients across regions |
+| [commands-that-need-damaged-files](decisions/commands-that-need-damaged-files.md) | Commands that need a damaged file |
 | [commit-batching](decisions/commit-batching.md) | What a commit costs, and when to start one |
+| [comparing-histories-without-term-ids](decisions/comparing-histories-without-term-ids.md) | Comparing histories without term ids |
 | [coordinator-batches](decisions/coordinator-batches.md) | Classes and batches in the coordinator |
 | [coordinator-cpu](decisions/coordinator-cpu.md) | The coordinator's CPU time |
 | [coordinator-rebuild](decisions/coordinator-rebuild.md) | Rebuilding the coordinator |
@@ -42,9 +46,11 @@ One entry for each key decision, with its options, figures and failures.
 | [design-review](decisions/design-review.md) | Design review before release 0.1 |
 | [development-clusters](decisions/development-clusters.md) | Ports and process lifetime of development clusters |
 | [dialing](decisions/dialing.md) | Dialing without name servers |
+| [disk-space](decisions/disk-space.md) | Making the disk space follow the live data |
 | [each-idea-once](decisions/each-idea-once.md) | Each idea once |
 | [editions-in-the-log](decisions/editions-in-the-log.md) | Editions of the manifest are committed to the log |
 | [elections-at-saturation](decisions/elections-at-saturation.md) | Why saturated gateways hold elections |
+| [end-of-the-audit-log](decisions/end-of-the-audit-log.md) | Where the audit log's end is recorded |
 | [event-feed](decisions/event-feed.md) | The event feed |
 | [exclusion-delay](decisions/exclusion-delay.md) | The time from an invalid share to its exclusion |
 | [failed-fsync](decisions/failed-fsync.md) | Recovery after a failed fsync |
@@ -54,13 +60,13 @@ One entry for each key decision, with its options, figures and failures.
 | [formats](decisions/formats.md) | Signature formats |
 | [forwarding](decisions/forwarding.md) | Forwarding in place of moving the leader |
 | [fuzzing](decisions/fuzzing.md) | Fuzzing |
+| [gateway-capacity](decisions/gateway-capacity.md) | What limits the rate |
 | [gateway-cpu](decisions/gateway-cpu.md) | The gateways' CPU time, and the leader's task |
 | [gateway-dispatch](decisions/gateway-dispatch.md) | Choosing a coordinator |
 | [gateway-failover](decisions/gateway-failover.md) | The gateway's part in a fast failover |
 | [gateway-flow-control](decisions/gateway-flow-control.md) | One queue, credits and a circuit breaker at the gateway |
-| [gateway-store](decisions/gateway-store.md) | The layout of the applied state |
-| [gateway-capacity](decisions/gateway-capacity.md) | What limits the rate |
 | [gateway-memory](decisions/gateway-memory.md) | A gateway's memory under overload |
+| [gateway-store](decisions/gateway-store.md) | The layout of the applied state |
 | [gateway-threads](decisions/gateway-threads.md) | The gateway's threads |
 | [group-binding](decisions/group-binding.md) | Binding a group id to its descriptor |
 | [group-history](decisions/group-history.md) | Proving a group's history from its members' lists |
@@ -71,6 +77,8 @@ One entry for each key decision, with its options, figures and failures.
 | [incremental-editions](decisions/incremental-editions.md) | An edition costs its change |
 | [independent-check](decisions/independent-check.md) | The independent check on separate machines |
 | [interface-timings](decisions/interface-timings.md) | Timings of the commands and the single calls |
+| [isolation-profiles](decisions/isolation-profiles.md) | Where one group's burst delays the others |
+| [isolation](decisions/isolation.md) | Withheld large packages, the stall after an outage, T17 and T10 |
 | [lab-measurement](decisions/lab-measurement.md) | Measuring a cluster from the machine that runs it |
 | [large-commands](decisions/large-commands.md) | Large commands in the log |
 | [large-payload-backlog](decisions/large-payload-backlog.md) | A backlog of large payloads |
@@ -82,6 +90,7 @@ One entry for each key decision, with its options, figures and failures.
 | [learners-before-the-edition](decisions/learners-before-the-edition.md) | Learners come before the edition |
 | [log-engine](decisions/log-engine.md) | The Raft log and the commit path |
 | [long-history](decisions/long-history.md) | A history of 20 million requests |
+| [lossy-links](decisions/lossy-links.md) | Lossy links: jitter looked like queueing |
 | [manifest-delivery](decisions/manifest-delivery.md) | Delivering manifests |
 | [manifest-validation](decisions/manifest-validation.md) | Validating 60,000 verifying shares |
 | [many-machines](decisions/many-machines.md) | Tens of machines, and 1,000 |
@@ -90,6 +99,7 @@ One entry for each key decision, with its options, figures and failures.
 | [move-and-repair-of-segments](decisions/move-and-repair-of-segments.md) | The speed of the move into segments, and commands that wait for a repair |
 | [nonce-commitments](decisions/nonce-commitments.md) | The library for nonce commitments |
 | [nonce-pools](decisions/nonce-pools.md) | Where a signer keeps its nonces |
+| [object-ownership](decisions/object-ownership.md) | Which objects a cluster owns, and which it may delete |
 | [one-commit-at-a-time](decisions/one-commit-at-a-time.md) | One commit at a time |
 | [openpgp-and-minisign](decisions/openpgp-and-minisign.md) | OpenPGP and minisign |
 | [operations](decisions/operations.md) | The console, metrics and backups |
@@ -100,16 +110,17 @@ One entry for each key decision, with its options, figures and failures.
 | [performance-of-0.2.0](decisions/performance-of-0.2.0.md) | Performance of release 0.2.0 on one machine |
 | [performance-of-0.4.0](decisions/performance-of-0.4.0.md) | Performance of release 0.4.0 on one machine, and what stops each missed target |
 | [power-loss-check](decisions/power-loss-check.md) | Real power loss after the segments |
+| [preconditions-of-calls-and-commands](decisions/preconditions-of-calls-and-commands.md) | Each call and command names its state, or happens once |
 | [provisioning](decisions/provisioning.md) | From key packages to a manifest |
 | [proxy](decisions/proxy.md) | Failover for callers that do not hedge |
 | [recovery-times](decisions/recovery-times.md) | Recovery after partitions and restarts |
 | [refused-links](decisions/refused-links.md) | Links below version 3 are refused |
 | [region-and-bulk-scenarios](decisions/region-and-bulk-scenarios.md) | Scenarios for regions and for a catalogue |
-| [lossy-links](decisions/lossy-links.md) | Lossy links: jitter looked like queueing |
 | [release-timeline](decisions/release-timeline.md) | The timeline of a release, and the slowest single requests |
-| [restart-marker](decisions/restart-marker.md) | A process restart beside dead peers |
-| [retry-feedback](decisions/retry-feedback.md) | Timeouts that follow the queueing |
 | [restart-beside-a-dead-peer](decisions/restart-beside-a-dead-peer.md) | Restarting while a peer is dead |
+| [restart-marker](decisions/restart-marker.md) | A process restart beside dead peers |
+| [restored-memory](decisions/restored-memory.md) | What a restored signer can consult |
+| [retry-feedback](decisions/retry-feedback.md) | Timeouts that follow the queueing |
 | [returned-evidence](decisions/returned-evidence.md) | Exclusions that a restore loses |
 | [rfc-9591](decisions/rfc-9591.md) | Departures from RFC 9591 |
 | [roles-and-trust](decisions/roles-and-trust.md) | Three roles, and what passes through whom |
@@ -119,38 +130,38 @@ One entry for each key decision, with its options, figures and failures.
 | [second-checker](decisions/second-checker.md) | A second checker from the specification alone |
 | [segments](decisions/segments.md) | Finished requests become segments |
 | [self-check](decisions/self-check.md) | What the self-check reads |
+| [setup-calls-name-their-deployment](decisions/setup-calls-name-their-deployment.md) | Setup calls name their deployment |
 | [share-judge](decisions/share-judge.md) | The share judge |
 | [share-verifications](decisions/share-verifications.md) | Share verifications per exclusion |
 | [shared-stalls](decisions/shared-stalls.md) | Stalls: extra attempts, slow exclusions and waits of 1.2 s |
 | [signed-headers-between-gateways](decisions/signed-headers-between-gateways.md) | Signed headers between gateways |
 | [signer-batches](decisions/signer-batches.md) | A signer's quanta, classes and workers |
 | [signer-cpu](decisions/signer-cpu.md) | The signer's CPU time |
-| [isolation](decisions/isolation.md) | Withheld large packages, the stall after an outage, T17 and T10 |
-| [isolation-profiles](decisions/isolation-profiles.md) | Where one group's burst delays the others |
-| [signer-memory](decisions/signer-memory.md) | A signer's memory during a backfill |
-| [signers-in-three-regimes](decisions/signers-in-three-regimes.md) | What a share costs: sparse, under Zipf traffic, and in bulk |
-| [stock-tools](decisions/stock-tools.md) | How git, rpm, cosign and python-tuf call frostproof |
-| [streaming-a-catalogue](decisions/streaming-a-catalogue.md) | Streaming a catalogue |
-| [three-regions-on-separate-machines](decisions/three-regions-on-separate-machines.md) | Three regions on separate machines |
-| [token-lease](decisions/token-lease.md) | Confirming a token without a lease |
-| [tracing-a-token](decisions/tracing-a-token.md) | Tracing a leaked token |
-| [trusted-publishers](decisions/trusted-publishers.md) | A CI job's own identity |
-| [unapproved-requesters](decisions/unapproved-requesters.md) | An unapproved requester and its group's circuit |
-| [unknown-is-not-zero](decisions/unknown-is-not-zero.md) | The status says what it does not know |
 | [signer-fairness](decisions/signer-fairness.md) | Sharing a signer among coordinators and groups |
+| [signer-memory](decisions/signer-memory.md) | A signer's memory during a backfill |
 | [signer-policy](decisions/signer-policy.md) | Which declines are signed |
 | [signer-regression](decisions/signer-regression.md) | Why the signers cost more than in 0.1.0 |
 | [signer-scheduling](decisions/signer-scheduling.md) | Threads and wake-ups in the signer |
+| [signers-in-three-regimes](decisions/signers-in-three-regimes.md) | What a share costs: sparse, under Zipf traffic, and in bulk |
 | [simulator](decisions/simulator.md) | The deterministic simulator |
 | [specification-review](decisions/specification-review.md) | The code against its sources |
 | [stall-diagnosis](decisions/stall-diagnosis.md) | Showing a stall |
+| [stock-tools](decisions/stock-tools.md) | How git, rpm, cosign and python-tuf call frostproof |
 | [store-cpu](decisions/store-cpu.md) | The store's CPU time, and a filter of request ids |
+| [streaming-a-catalogue](decisions/streaming-a-catalogue.md) | Streaming a catalogue |
 | [strict-signature-rule](decisions/strict-signature-rule.md) | One strict Ed25519 rule |
 | [test-races](decisions/test-races.md) | Finding races in tests with injected delays |
 | [test-strictness](decisions/test-strictness.md) | Do the tests fail without their fixes? |
+| [the-last-commits-of-a-rollback](decisions/the-last-commits-of-a-rollback.md) | The last commits before a rollback |
+| [three-regions-on-separate-machines](decisions/three-regions-on-separate-machines.md) | Three regions on separate machines |
 | [time-in-the-log](decisions/time-in-the-log.md) | Time is in the log |
 | [token-authority](decisions/token-authority.md) | Where a token's authority is decided |
+| [token-lease](decisions/token-lease.md) | Confirming a token without a lease |
+| [tracing-a-token](decisions/tracing-a-token.md) | Tracing a leaked token |
 | [transport](decisions/transport.md) | Links between nodes |
+| [trusted-publishers](decisions/trusted-publishers.md) | A CI job's own identity |
+| [unapproved-requesters](decisions/unapproved-requesters.md) | An unapproved requester and its group's circuit |
+| [unknown-is-not-zero](decisions/unknown-is-not-zero.md) | The status says what it does not know |
 | [upgrade](decisions/upgrade.md) | Upgrading a running 0.1.0 |
 | [value-log](decisions/value-log.md) | Requests leave the LSM tree |
 | [what-backfill-delays](decisions/what-backfill-delays.md) | What backfill delays |
@@ -170,6 +181,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | entry | subject |
 | --- | --- |
 | [abandoned-lists-block-gateway](bugs/abandoned-lists-block-gateway.md) | Abandoned list calls blocked other tokens for minutes |
+| [absent-cheater-kept-its-exclusion-unlisted](bugs/absent-cheater-kept-its-exclusion-unlisted.md) | An absent cheater kept its exclusion out of a restored registry |
 | [accusations-lost-with-a-leader](bugs/accusations-lost-with-a-leader.md) | A leader change discarded a case's accusations |
 | [acknowledged-request-reported-as-rejected](bugs/acknowledged-request-reported-as-rejected.md) | An acknowledged request was reported as rejected |
 | [added-gateway-refused-its-edition](bugs/added-gateway-refused-its-edition.md) | A gateway that was added to a single one refused the edition that listed it |
@@ -179,6 +191,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [announcement-of-a-lower-term](bugs/announcement-of-a-lower-term.md) | A restored leader's announcement was lost |
 | [api-memory-outside-budgets](bugs/api-memory-outside-budgets.md) | The API held gigabytes outside its budgets |
 | [apply-backlog-deadlock](bugs/apply-backlog-deadlock.md) | A restarted follower never applied its backlog |
+| [approval-applied-an-unloaded-policy](bugs/approval-applied-an-unloaded-policy.md) | An approval applied a policy that was never loaded |
 | [approve-beside-an-unsaved-edition](bugs/approve-beside-an-unsaved-edition.md) | `manifest approve` read an earlier edition than the signer ran |
 | [approve-restores-withdrawn-term](bugs/approve-restores-withdrawn-term.md) | `approve` restored a withdrawn term |
 | [archived-segment-returned-after-a-kill](bugs/archived-segment-returned-after-a-kill.md) | An archived segment returned after a kill |
@@ -190,6 +203,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [audit-second-requester](bugs/audit-second-requester.md) | The audit log omitted a statement's second requester |
 | [backend-specific-fault-test](bugs/backend-specific-fault-test.md) | A fault test failed on processors without AVX-512 IFMA |
 | [backfill-starved-in-its-group](bugs/backfill-starved-in-its-group.md) | A backfill request waited for its group's whole backlog |
+| [background-writes-ignored-the-reserve](bugs/background-writes-ignored-the-reserve.md) | Background writes ignored the disk's reserve |
+| [backup-during-the-move-filled-the-disk](bugs/backup-during-the-move-filled-the-disk.md) | A backup during the move into segments filled the disk |
 | [backup-staging](bugs/backup-staging.md) | A backup exposed all payloads to other users |
 | [batched-heartbeats-stopped-dispatches](bugs/batched-heartbeats-stopped-dispatches.md) | Batched heartbeats stopped every repeated dispatch |
 | [blocked-log-pipe](bugs/blocked-log-pipe.md) | A blocked log pipe stopped all signing |
@@ -203,8 +218,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [case-burst-on-connect](bugs/case-burst-on-connect.md) | A connecting signer got all open cases at once |
 | [cases-after-a-ban](bugs/cases-after-a-ban.md) | A ban dismissed the cases of correct rounds |
 | [cases-starved-rounds](bugs/cases-starved-rounds.md) | Cases and bundles delayed the rounds of other groups |
+| [change-of-store-lost-segments](bugs/change-of-store-lost-segments.md) | A change of `[archive]` lost sight of archived segments |
 | [changed-requester-key](bugs/changed-requester-key.md) | Nodes loaded an edition that changed or deleted a requester's key |
 | [chown-under-the-systemd-filter](bugs/chown-under-the-systemd-filter.md) | A redundant `fchown` blocked editions and imports |
+| [clients-gave-up-in-an-outage](bugs/clients-gave-up-in-an-outage.md) | The clients gave up early in an outage |
 | [clock-jump-refusals](bugs/clock-jump-refusals.md) | A short jump of the leader's clock refused a stalled group's backlog |
 | [closed-standard-error](bugs/closed-standard-error.md) | Client commands aborted when standard error was closed |
 | [concurrent-calls-missed-the-listed-gateway](bugs/concurrent-calls-missed-the-listed-gateway.md) | Concurrent calls missed the gateway that their group lists |
@@ -220,31 +237,47 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [damaged-index-files](bugs/damaged-index-files.md) | A damaged index was served as a complete store |
 | [declaration-during-a-change](bugs/declaration-during-a-change.md) | `declare-lost` during a membership change |
 | [declaration-raced-with-probes](bugs/declaration-raced-with-probes.md) | Declaring a former name lost on a peer stopped the re-keyed gateway |
+| [declared-loss-revived-credentials](bugs/declared-loss-revived-credentials.md) | A declared loss revived credentials, cancelled requests and a short retention period |
 | [declined-group-counted-as-unapproved](bugs/declined-group-counted-as-unapproved.md) | A declined group counted as waiting for approval |
 | [declined-groups-and-withdrawn-terms](bugs/declined-groups-and-withdrawn-terms.md) | Later commands undid an operator's refusal |
+| [declined-substitute-rotated-the-leader](bugs/declined-substitute-rotated-the-leader.md) | One declined request changed the leader every 10 s |
+| [delayed-calls-undo-later-ones](bugs/delayed-calls-undo-later-ones.md) | A delayed call undid a later one |
+| [delayed-command-stored-a-deleted-request](bugs/delayed-command-stored-a-deleted-request.md) | A delayed command stored a deleted request again |
 | [deleted-request-answers-for-its-successor](bugs/deleted-request-answers-for-its-successor.md) | A deleted request answered for the next one with its key |
+| [deleted-requests-stayed-in-the-store](bugs/deleted-requests-stayed-in-the-store.md) | Deleted requests stayed in the object store |
 | [dependency-audit](bugs/dependency-audit.md) | A second audit of the dependencies, with an old database |
+| [digest-key-in-another-case](bugs/digest-key-in-another-case.md) | A statement named one file for frostproof, and another for cosign |
+| [digest-search-missed-earlier-records](bugs/digest-search-missed-earlier-records.md) | A search by digest missed the records of earlier releases |
 | [distant-gateway-never-caught-up](bugs/distant-gateway-never-caught-up.md) | Under load, a distant gateway never counted as caught up |
 | [double-rekey-shrank-the-quorum](bugs/double-rekey-shrank-the-quorum.md) | Re-keying two of five gateways acknowledged requests on two disks |
 | [dropped-share-checks](bugs/dropped-share-checks.md) | A coordinator dropped invalid shares unchecked |
+| [earlier-backups-were-not-verified](bugs/earlier-backups-were-not-verified.md) | `--verify-all` passed over the damage of an earlier backup |
+| [edition-dropped-enrollment](bugs/edition-dropped-enrollment.md) | An edition dropped an enrollment, and stopped its group |
 | [edition-kept-no-joined-gateway](bugs/edition-kept-no-joined-gateway.md) | An edition kept only a gateway that had never run |
 | [edition-on-full-disks](bugs/edition-on-full-disks.md) | On full disks, an edition and a restart of the leader stopped all reads |
 | [edition-signed-again](bugs/edition-signed-again.md) | An edition that was signed again reached only one gateway |
 | [edition-without-a-remaining-gateway](bugs/edition-without-a-remaining-gateway.md) | Re-keying a single gateway stopped the service |
+| [editions-restarted-every-hook](bugs/editions-restarted-every-hook.md) | Editions for other groups restarted every policy hook |
 | [editions-rolled-back-with-the-disk](bugs/editions-rolled-back-with-the-disk.md) | The list of gateways rolled back with `data_dir` |
 | [elections-on-slow-links](bugs/elections-on-slow-links.md) | Links of over 700 ms caused elections, and none opened above 1 s |
 | [empty-pools-stalled-a-group](bugs/empty-pools-stalled-a-group.md) | Members that kept emptying their pools stopped their group |
+| [enlarged-object-aborted-the-gateway](bugs/enlarged-object-aborted-the-gateway.md) | An enlarged object aborted the gateway |
+| [enrollment-from-stale-extract](bugs/enrollment-from-stale-extract.md) | A member enrolled from a partitioned gateway's old extract |
 | [envelope-false-drops-digest](bugs/envelope-false-drops-digest.md) | `envelope=false` dropped the documented digest fields |
+| [event-feed-skipped-events](bugs/event-feed-skipped-events.md) | Followers of the event feed lost events |
 | [exclusion-on-stored-answers](bugs/exclusion-on-stored-answers.md) | Stored answers excluded a member for an equivocated round |
 | [exclusion-without-enrollment](bugs/exclusion-without-enrollment.md) | An exclusion without an enrollment could not be checked |
 | [exit-error-breaks-json-log](bugs/exit-error-breaks-json-log.md) | The last line of a JSON log was plain text |
 | [expired-token-keeps-connection](bugs/expired-token-keeps-connection.md) | An expired token protected a connection from eviction |
+| [failed-commit-hid-a-full-disk](bugs/failed-commit-hid-a-full-disk.md) | A failed commit did not name the full disk |
 | [failed-output](bugs/failed-output.md) | Setup commands aborted on a failed write, and dumped their keys |
 | [failed-write-of-a-fence](bugs/failed-write-of-a-fence.md) | A failed declaration stopped the cluster at a later restart |
 | [failover-missed-the-healthy-gateway](bugs/failover-missed-the-healthy-gateway.md) | Retries alternated between two failing gateways |
+| [final-answers-that-were-false](bugs/final-answers-that-were-false.md) | Three answers named a false cause |
 | [follower-kept-refusals](bugs/follower-kept-refusals.md) | A follower kept the refusals of a corrected edition |
 | [foreign-signature-failed-verification](bugs/foreign-signature-failed-verification.md) | Another tool's `.sig` failed `verify` |
 | [forged-header-debt](bugs/forged-header-debt.md) | Forged header reports could occupy the leader |
+| [fork-joined-its-cluster-during-the-upgrade](bugs/fork-joined-its-cluster-during-the-upgrade.md) | A fork joined its cluster during the upgrade, and a detected one kept serving |
 | [fork-merged-into-its-cluster](bugs/fork-merged-into-its-cluster.md) | A first gateway that had led alone after a rollback was merged into its cluster |
 | [former-gateway-in-the-evidence-specification](bugs/former-gateway-in-the-evidence-specification.md) | The second checker could not read a manifest with a former gateway |
 | [halved-window-starved-a-group](bugs/halved-window-starved-a-group.md) | A group with over 512 KiB pending got no attempt |
@@ -254,53 +287,73 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [hook-child-processes](bugs/hook-child-processes.md) | A hook's children outlived it, and turned `allow` into a decline |
 | [hook-slots-of-one-group](bugs/hook-slots-of-one-group.md) | One group's hung hook took all hook processes |
 | [http2-rejection-lost](bugs/http2-rejection-lost.md) | curl lost early rejections over HTTP/2 |
+| [hung-gateway-blocked-installed-edition](bugs/hung-gateway-blocked-installed-edition.md) | A hung gateway delayed an edition that was installed by hand |
 | [hung-name-resolution](bugs/hung-name-resolution.md) | One unanswered host name stopped the command line |
+| [id-token-times](bugs/id-token-times.md) | An expired ID token signed, and one slow clock failed valid ones |
 | [idle-connections-block-links](bugs/idle-connections-block-links.md) | Idle connections kept restarted members offline |
 | [ignored-withdrawal](bugs/ignored-withdrawal.md) | A running signer ignored a withdrawn approval |
+| [in-toto-subjects-exhaust-memory](bugs/in-toto-subjects-exhaust-memory.md) | One in-toto statement took 1 GB in every node that parsed it |
 | [init-beside-a-store](bugs/init-beside-a-store.md) | `gateway init` accepted a directory with a store |
 | [interrupted-cleanup-leaves-payloads](bugs/interrupted-cleanup-leaves-payloads.md) | An interrupted cleanup left a staging directory for ever |
 | [key-lookup-blocked-a-batch](bugs/key-lookup-blocked-a-batch.md) | One group's failing key look-up timed out a whole batch |
+| [large-archived-request-unreadable](bugs/large-archived-request-unreadable.md) | A large archived request could not be read over a slow link |
 | [large-bundles-delay-bans](bugs/large-bundles-delay-bans.md) | Large bundles that the leader could not commit delayed the return of bans |
 | [large-request-caused-an-election](bugs/large-request-caused-an-election.md) | A request of 8 MiB caused an election |
 | [large-requests-were-resent](bugs/large-requests-were-resent.md) | Large requests were resent without end |
 | [large-round-counters](bugs/large-round-counters.md) | A round counter that JSON tools change |
 | [last-write-of-a-sole-voter](bugs/last-write-of-a-sole-voter.md) | Damage to a sole voter's last write |
 | [late-bundle-was-not-returned](bugs/late-bundle-was-not-returned.md) | A bundle that arrived after a restored leader's listing was not returned |
+| [late-member-list-accused-the-registry](bugs/late-member-list-accused-the-registry.md) | The history check accused an honest registry, and proved another group's history |
 | [leader-with-an-earlier-edition](bugs/leader-with-an-earlier-edition.md) | A leader with an earlier edition stopped all signing |
 | [learner-issues-by-its-own-clock](bugs/learner-issues-by-its-own-clock.md) | A learner issued a token's lifetime by its own clock |
 | [leaving-voter-blocked-the-election](bugs/leaving-voter-blocked-the-election.md) | A leaving voter blocked the election |
 | [limits-weaker-than-the-brief](bugs/limits-weaker-than-the-brief.md) | Documented limits that are weaker than the brief |
 | [link-before-its-edition](bugs/link-before-its-edition.md) | A coordinator ignored a signer that connected during a reload |
 | [link-identity-dropped-under-overload](bugs/link-identity-dropped-under-overload.md) | An overloaded replica dropped the identity of a new link |
+| [link-to-a-backup-hid-its-segments](bugs/link-to-a-backup-hid-its-segments.md) | A symbolic link to a backup hid its segments |
 | [local-disk-errors](bugs/local-disk-errors.md) | Local disk errors did not stop a gateway |
 | [local-fault-blocks-revocation](bugs/local-fault-blocks-revocation.md) | A signer's own files blocked the edition that revoked a stolen key |
 | [log-without-its-newest-segments](bugs/log-without-its-newest-segments.md) | A log without its newest segments looked intact |
 | [lookups-consumed-the-signing-timeout](bugs/lookups-consumed-the-signing-timeout.md) | Look-ups consumed the timeout of `sign` |
 | [lost-disk-under-new-key](bugs/lost-disk-under-new-key.md) | A lost gateway's disk rejoined under a new key |
+| [lost-end-of-an-audit-log-verified](bugs/lost-end-of-an-audit-log-verified.md) | The lost end of an audit log verified |
 | [lost-headers](bugs/lost-headers.md) | An equivocator escaped when a holder crashed or paused |
+| [lost-segment-ended-every-listing](bugs/lost-segment-ended-every-listing.md) | One lost segment ended every listing |
+| [lost-segment-stopped-every-gateway](bugs/lost-segment-stopped-every-gateway.md) | One lost segment stopped every gateway at each start |
+| [lost-share-blocked-enrollment](bugs/lost-share-blocked-enrollment.md) | One lost share kept a member out of every later group |
 | [lowered-payload-limit](bugs/lowered-payload-limit.md) | A lower payload limit hid cheaters |
 | [misleading-group-status](bugs/misleading-group-status.md) | `can_sign` and the coordinators' states were wrong |
 | [mistaken-addresses-stopped-the-cluster](bugs/mistaken-addresses-stopped-the-cluster.md) | An edition with mistaken addresses stopped the cluster |
 | [mistyped-serial-blocks-withdrawals](bugs/mistyped-serial-blocks-withdrawals.md) | A mistyped serial blocked every later withdrawal |
 | [new-leader-delays-retention](bugs/new-leader-delays-retention.md) | A leader with a new disk delayed retention by a further period |
 | [no-handover-during-an-upgrade](bugs/no-handover-during-an-upgrade.md) | A partition during an upgrade from 0.1.0 stopped all signing |
+| [no-test-noticed-a-missing-audit-sync](bugs/no-test-noticed-a-missing-audit-sync.md) | No test noticed a missing sync of the audit log |
+| [node-forgot-its-incremental-editions](bugs/node-forgot-its-incremental-editions.md) | A node forgot its incremental editions (K19) |
 | [nonce-grace-cut-short](bugs/nonce-grace-cut-short.md) | A short nonce lifetime cut the grace period |
+| [object-stores-as-deployed](bugs/object-stores-as-deployed.md) | Archiving failed with common settings of object stores |
 | [objection-timeout](bugs/objection-timeout.md) | A member was excluded for an equivocated round |
 | [old-incarnation-joins-restored-cluster](bugs/old-incarnation-joins-restored-cluster.md) | A running gateway of the old cluster joined the restored one |
+| [older-plan-reinstated-retired-signer](bugs/older-plan-reinstated-retired-signer.md) | An older plan brought a retired signer back |
 | [omitted-gateway-had-joined](bugs/omitted-gateway-had-joined.md) | A sweep omitted a gateway that had joined |
+| [one-bit-voided-a-backup-file](bugs/one-bit-voided-a-backup-file.md) | One flipped bit voided a whole backup |
 | [one-file-delayed-the-others](bugs/one-file-delayed-the-others.md) | Some files of a `sign` command delayed the others |
 | [openpgp-rerun-did-not-reattach](bugs/openpgp-rerun-did-not-reattach.md) | An `openpgp` rerun signed a cancelled release |
 | [options-dropped-silently](bugs/options-dropped-silently.md) | `verify` and `sign` dropped an option silently |
 | [other-parties-openpgp-signatures](bugs/other-parties-openpgp-signatures.md) | A second OpenPGP signature failed `verify`, and a rerun deleted it |
+| [outage-of-the-store-read-as-loss](bugs/outage-of-the-store-read-as-loss.md) | An outage of the object store counted as the loss of its objects |
+| [output-replaced-a-link](bugs/output-replaced-a-link.md) | A signature replaced /dev/stdout |
 | [oversized-bundle](bugs/oversized-bundle.md) | A bundle that fitted no frame |
 | [path-of-a-later-release](bugs/path-of-a-later-release.md) | `manifest publish` stopped at a gateway of 0.1.0 |
 | [paused-gateway-confirms-a-stale-time](bugs/paused-gateway-confirms-a-stale-time.md) | A paused gateway backdated cancellations although all clocks were correct |
 | [payload-limit-not-undone](bugs/payload-limit-not-undone.md) | Publishing the old settings did not undo `max_payload_bytes` |
+| [payloads-readable-in-an-existing-directory](bugs/payloads-readable-in-an-existing-directory.md) | Payloads were readable by all users in an existing `data_dir` |
+| [pending-requests-pinned-the-value-log](bugs/pending-requests-pinned-the-value-log.md) | A few pending requests filled the disk |
 | [ping-behind-a-large-case](bugs/ping-behind-a-large-case.md) | A large case on slow links caused endless handovers |
 | [piped-input-signed-as-empty](bugs/piped-input-signed-as-empty.md) | `sign` signed the empty document in place of piped input |
 | [policy-refusals-opened-the-circuit](bugs/policy-refusals-opened-the-circuit.md) | Policy refusals opened a group's circuit |
 | [probes-ignored-requester-and-format](bugs/probes-ignored-requester-and-format.md) | A signable request waited behind another format's backlog |
 | [probes-stayed-with-one-coordinator](bugs/probes-stayed-with-one-coordinator.md) | Probes stayed with one coordinator while their group had other traffic |
+| [proxy-accepted-any-gateway-name](bugs/proxy-accepted-any-gateway-name.md) | HAProxy checked no gateway's name, and ran as root |
 | [proxy-blocks-and-truncates-calls](bugs/proxy-blocks-and-truncates-calls.md) | The HAProxy file blocked, truncated and wrongly repeated calls |
 | [proxy-variable-with-white-space](bugs/proxy-variable-with-white-space.md) | The command line ignored a proxy variable with white space |
 | [publish-before-added-gateways-start](bugs/publish-before-added-gateways-start.md) | Publishing failed when a cluster grew from one gateway |
@@ -317,6 +370,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [refusal-after-an-unknown-publication](bugs/refusal-after-an-unknown-publication.md) | `manifest publish` reported a refusal for an edition that was in effect |
 | [refusal-waits-for-member-links](bugs/refusal-waits-for-member-links.md) | A policy refusal waited while no gateway reached the members |
 | [refused-edition-took-effect](bugs/refused-edition-took-effect.md) | An edition that got 400 took effect |
+| [refused-evidence-publication-left-bundles](bugs/refused-evidence-publication-left-bundles.md) | A refused `evidence publish` left bundles behind |
+| [rejected-bundle-blocked-a-new-group](bugs/rejected-bundle-blocked-a-new-group.md) | A rejected bundle blocked a member's new groups after a restore |
 | [rejected-group-reported-as-healthy](bugs/rejected-group-reported-as-healthy.md) | A group that no coordinator knew was reported as healthy |
 | [rejected-skip-blocks-enrollments](bugs/rejected-skip-blocks-enrollments.md) | A rejected `--skip-group` blocked later enrollments |
 | [rejection-after-a-lost-response](bugs/rejection-after-a-lost-response.md) | A request was signed after its final rejection |
@@ -333,16 +388,24 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [replaced-voter-followed-a-stolen-key](bugs/replaced-voter-followed-a-stolen-key.md) | A replaced voter kept a stolen key in the lead |
 | [replication-suspicions](bugs/replication-suspicions.md) | Suspicions about replication that remain as they are |
 | [report-copies-fill-a-slow-link](bugs/report-copies-fill-a-slow-link.md) | Copies of a large report filled a slow link |
+| [request-lookup-omitted-subjects](bugs/request-lookup-omitted-subjects.md) | A request's look-up showed the statement's hash as its digest |
 | [rerun-ignores-its-replacement](bugs/rerun-ignores-its-replacement.md) | A rerun of `--retry-refused` ignored its signed replacement |
 | [rerun-signed-a-damaged-signature-file](bugs/rerun-signed-a-damaged-signature-file.md) | A rerun signed a truncated signature file |
 | [restart-after-replaced-program](bugs/restart-after-replaced-program.md) | A node whose program was replaced could not execute itself again |
 | [restart-during-a-rekey](bugs/restart-during-a-rekey.md) | A restart during a re-key stopped three gateways |
+| [restart-synced-every-segment](bugs/restart-synced-every-segment.md) | A gateway's start synced every segment |
 | [restore-as-root](bugs/restore-as-root.md) | A restore by root left files that the gateway could not use |
+| [restore-changed-a-bundle](bugs/restore-changed-a-bundle.md) | A restore gave an exclusion another bundle |
+| [restore-committed-an-unpublished-build](bugs/restore-committed-an-unpublished-build.md) | A restore committed a build that was never published |
+| [restore-copied-a-running-gateway](bugs/restore-copied-a-running-gateway.md) | A restore copied a running gateway's directory |
 | [restore-killed-between-renames](bugs/restore-killed-between-renames.md) | A restore that was killed between its renames left no log |
 | [restore-loses-enrollments](bugs/restore-loses-enrollments.md) | A restore lost enrollments |
 | [restore-of-an-incomplete-disk](bugs/restore-of-an-incomplete-disk.md) | `restore` accepted a disk that had lost its log |
 | [restore-refuses-damaged-record](bugs/restore-refuses-damaged-record.md) | `restore` refused a directory for a record that it replaces |
 | [restore-under-an-earlier-edition](bugs/restore-under-an-earlier-edition.md) | A restore undid the editions after its backup |
+| [restore-without-a-witness-admitted-a-stolen-key](bugs/restore-without-a-witness-admitted-a-stolen-key.md) | A restore that reached no witness made a stolen key a voter |
+| [restored-cluster-shared-its-objects](bugs/restored-cluster-shared-its-objects.md) | The original's retention deleted a restored cluster's objects |
+| [restored-process-reused-nonces](bugs/restored-process-reused-nonces.md) | A restored process checkpoint reused nonces |
 | [resumed-gateway-trusts-old-readings](bugs/resumed-gateway-trusts-old-readings.md) | A gateway that resumed from a suspension confirmed an early finish time |
 | [retention-and-wrong-clocks](bugs/retention-and-wrong-clocks.md) | One wrong clock deleted finished requests on all gateways |
 | [retention-drops-group-binding](bugs/retention-drops-group-binding.md) | Retention deleted the binding of a group that only 0.1.0 had used |
@@ -351,19 +414,30 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [retired-requester-left-requests-pending](bugs/retired-requester-left-requests-pending.md) | Requests of a retired client key stayed pending for a day |
 | [retired-signer-misses-its-edition](bugs/retired-signer-misses-its-edition.md) | A retired signer does not receive the edition that retires it |
 | [retirement-without-its-successor](bugs/retirement-without-its-successor.md) | An edition retired a group and left out its successor |
+| [retirements-stopped-groups-unnoticed](bugs/retirements-stopped-groups-unnoticed.md) | Retirements stopped a group, and every check passed |
 | [retry-joins-earlier-hook-runs](bugs/retry-joins-earlier-hook-runs.md) | A retry was refused by the hook runs of an earlier request |
 | [retry-refused-and-cancellation](bugs/retry-refused-and-cancellation.md) | `sign --retry-refused` undid a cancellation, or was ignored |
 | [retry-replaces-its-own-refusal](bugs/retry-replaces-its-own-refusal.md) | `sign --retry-refused` replaced its own refusals |
+| [returned-segment-kept-a-stale-index](bugs/returned-segment-kept-a-stale-index.md) | A returned audit segment kept the index of a shorter one |
 | [revocation-reported-as-failure](bugs/revocation-reported-as-failure.md) | `tokens revoke` reported a failure for its own revocation |
 | [revoked-token-calls-in-progress](bugs/revoked-token-calls-in-progress.md) | Calls in progress outlived the revocation of their token |
+| [revoked-token-lists-later-requests](bugs/revoked-token-lists-later-requests.md) | A revoked token listed requests that were submitted after its revocation |
+| [rollback-after-the-raise-discarded-the-logs](bugs/rollback-after-the-raise-discarded-the-logs.md) | Going back to 0.3.0 after the raise discarded the logs |
 | [rollback-to-0-1-discarded-the-log](bugs/rollback-to-0-1-discarded-the-log.md) | Going back to 0.1.0 just after the raise discarded the log |
+| [rollback-with-memory-went-unnoticed](bugs/rollback-with-memory-went-unnoticed.md) | A rollback of the gateways with their memory went unnoticed |
+| [rule-change-replaced-a-job-proof](bugs/rule-change-replaced-a-job-proof.md) | A change of a publisher's rule replaced a job's proof |
+| [scrub-dropped-the-run-of-a-closed-segment](bugs/scrub-dropped-the-run-of-a-closed-segment.md) | The scrub dropped the ids of closed segments |
+| [searches-gave-false-answers](bugs/searches-gave-false-answers.md) | Searches listed nothing, or everything, without an error |
 | [second-header-behind-large-cases](bugs/second-header-behind-large-cases.md) | A second header waited for the checks of large cases |
 | [second-snapshot-after-a-transfer](bugs/second-snapshot-after-a-transfer.md) | A gateway that had just installed a snapshot downloaded another |
+| [segment-copy-looped-on-a-small-disk](bugs/segment-copy-looped-on-a-small-disk.md) | A gateway without room for a snapshot's segments downloaded the state forever |
 | [setup-lock-in-the-data-directory](bugs/setup-lock-in-the-data-directory.md) | Setup commands waited for a running signer |
+| [setup-token-valid-at-another-registry](bugs/setup-token-valid-at-another-registry.md) | A member's setup token worked at another registry |
 | [shared-hook-queries-are-not-preempted](bugs/shared-hook-queries-are-not-preempted.md) | Hung hook queries that two coordinators shared were not preempted |
 | [shares-after-the-last-flush](bugs/shares-after-the-last-flush.md) | A stopping signer sent shares that its audit log did not count |
 | [shares-lost-with-a-coordinator](bugs/shares-lost-with-a-coordinator.md) | A killed coordinator takes its unreported shares with it |
 | [sighup-ends-self-restart](bugs/sighup-ends-self-restart.md) | A SIGHUP terminated a node that was restarting itself |
+| [signature-option-replaced-keys](bugs/signature-option-replaced-keys.md) | `sign --signature` replaced key files |
 | [sigterm-lost-in-self-restart](bugs/sigterm-lost-in-self-restart.md) | A SIGTERM was lost when a node restarted itself |
 | [silently-lost-http2-connection](bugs/silently-lost-http2-connection.md) | The Rust client kept a silently lost connection for 20 s |
 | [simulator-search-after-the-fixes](bugs/simulator-search-after-the-fixes.md) | Seven simulator seeds failed the stricter count of spoiled attempts |
@@ -376,14 +450,19 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [slow-releases-in-a-region-loss](bugs/slow-releases-in-a-region-loss.md) | Releases took 4 to 5 s while the client's region was lost |
 | [slow-signer-disk](bugs/slow-signer-disk.md) | A member with a slow disk stalled its groups |
 | [slow-uploads-exceed-memory-budget](bugs/slow-uploads-exceed-memory-budget.md) | Slow uploads held five times their charged memory |
+| [slow-verification-ended-the-operators-link](bugs/slow-verification-ended-the-operators-link.md) | A slow verification failed every backup |
 | [sole-voter-fetched-the-common-log](bugs/sole-voter-fetched-the-common-log.md) | A sole voter fetched its learner's whole log at each start |
 | [spaces-around-an-idempotency-key](bugs/spaces-around-an-idempotency-key.md) | One idempotency key named two requests |
 | [stale-gateway-misreports-groups](bugs/stale-gateway-misreports-groups.md) | A stale gateway served a wrong key, or denied a group that had signed |
 | [stale-policy-declines](bugs/stale-policy-declines.md) | A withdrawn policy decline refused a request |
+| [stale-segment-replaced-its-archive](bugs/stale-segment-replaced-its-archive.md) | A stale audit segment replaced its complete archive |
 | [stalled-group-blocked-a-batch](bugs/stalled-group-blocked-a-batch.md) | A stalled group kept a batch from submitting another group's requests |
 | [stalled-groups-filled-coordinators](bugs/stalled-groups-filled-coordinators.md) | Stalled groups filled the coordinators |
 | [stalled-stream-closes-connection](bugs/stalled-stream-closes-connection.md) | One stalled HTTP/2 stream closed its whole connection |
+| [status-showed-uncommitted-voters](bugs/status-showed-uncommitted-voters.md) | The status showed a removal before it was durable |
 | [stolen-gateway-key-was-trusted](bugs/stolen-gateway-key-was-trusted.md) | A stolen gateway key was refused in only one direction |
+| [stolen-key-signed-before-its-edition](bugs/stolen-key-signed-before-its-edition.md) | A stolen key's request was signed after the gateways had revoked the key |
+| [stopping-coordinator-dropped-evidence](bugs/stopping-coordinator-dropped-evidence.md) | A stopping coordinator dropped the invalid shares that it held |
 | [store-error-reported-as-pending](bugs/store-error-reported-as-pending.md) | A wait reported a store error as `pending` |
 | [store-suspicions](bugs/store-suspicions.md) | Suspicions about the store that did not reproduce |
 | [stuck-groups-block-admission](bugs/stuck-groups-block-admission.md) | Stuck groups made healthy groups get 429 |
@@ -393,6 +472,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [token-sent-to-a-plaintext-proxy](bugs/token-sent-to-a-plaintext-proxy.md) | A token reached `HTTP_PROXY` in clear text |
 | [torn-index-journal](bugs/torn-index-journal.md) | A torn write of the index journal prevented every start |
 | [transcript-windows](bugs/transcript-windows.md) | Large proofs held back small ones |
+| [tuf-signer-requested-from-another-key](bugs/tuf-signer-requested-from-another-key.md) | The TUF signer had the wrong group sign |
+| [two-checks-exempted-too-much](bugs/two-checks-exempted-too-much.md) | Two checks exempted more than their cause required |
 | [two-editions-of-one-serial](bugs/two-editions-of-one-serial.md) | Two editions of one serial were reported as loaded |
 | [uncommitted-serial-stopped-a-sole-voter](bugs/uncommitted-serial-stopped-a-sole-voter.md) | A notice of an uncommitted serial stopped a healthy sole voter |
 | [undone-removal-stopped-the-gateway](bugs/undone-removal-stopped-the-gateway.md) | Undoing a removal stopped the gateway |
@@ -402,6 +483,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [unrecorded-edition-blocks-restart](bugs/unrecorded-edition-blocks-restart.md) | An edition without its records blocked a restart |
 | [unsaved-edition-counted-as-loaded](bugs/unsaved-edition-counted-as-loaded.md) | An unsaved edition counted as loaded |
 | [upgrade-on-a-full-disk](bugs/upgrade-on-a-full-disk.md) | An upgraded node did not start on a full disk |
+| [uploads-exceeded-response-limit](bugs/uploads-exceeded-response-limit.md) | Large uploads failed every online build |
 | [uploads-on-a-slow-uplink](bugs/uploads-on-a-slow-uplink.md) | The clients aborted their own uploads |
 | [uploads-stayed-on-a-hung-gateway](bugs/uploads-stayed-on-a-hung-gateway.md) | Uploads stayed on a hung gateway |
 | [uri-subject-passes-name-policy](bugs/uri-subject-passes-name-policy.md) | A subject name that reads as a URI passed `name_patterns` |
