@@ -48,6 +48,7 @@ pub use signature_file::{
 #[cfg(feature = "sigstore")]
 pub use sigstore::{
     SigstoreBundleError, encode_sigstore_bundle, extract_sigstore_envelope, is_sigstore_bundle,
+    repair_sigstore_bundle,
 };
 pub use sshsig::FILE_NAMESPACE;
 pub use statement::{

@@ -1,8 +1,11 @@
 //! The predicate of an in-toto statement: what the group attests about the subject.
 
-use std::str::FromStr;
+use std::{collections::HashSet, fmt, str::FromStr};
 
-use serde::de::IgnoredAny;
+use serde::{
+    Deserialize, Deserializer,
+    de::{self, IgnoredAny, MapAccess, SeqAccess, Visitor},
+};
 
 use crate::signature_file::trim_text;
 
@@ -21,6 +24,10 @@ pub enum PredicateError {
     Json(serde_json::Error),
     #[error("the predicate is JSON, but not an object")]
     NotObject,
+    #[error(
+        "verifiers such as cosign cannot parse the predicate: {0}; expected unique keys, valid Unicode, numbers within the range of a double and at most 127 levels"
+    )]
+    NotProtobuf(serde_json::Error),
 }
 
 /// A URI.
@@ -62,6 +69,7 @@ impl Predicate {
         if !json.starts_with('{') {
             return Err(PredicateError::NotObject);
         }
+        serde_json::from_str::<ProtobufValue>(json).map_err(PredicateError::NotProtobuf)?;
         Ok(Self {
             predicate_type,
             json: json.to_owned(),
@@ -84,5 +92,52 @@ impl Default for Predicate {
             predicate_type: PredicateType(RELEASE_PREDICATE_TYPE.to_owned()),
             json: "{}".to_owned(),
         }
+    }
+}
+
+/// Checks a `google.protobuf.Value`, the type of the fields of in-toto's predicate. Unlike
+/// `IgnoredAny`, it makes the parser decode each string and number.
+struct ProtobufValue;
+
+impl<'de> Deserialize<'de> for ProtobufValue {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(Self)
+    }
+}
+
+macro_rules! accept_scalars {
+    ($($method:ident($($type:ty)?))*) => {$(
+        fn $method<E>(self, $(_: $type)?) -> Result<Self, E> {
+            Ok(self)
+        }
+    )*};
+}
+
+impl<'de> Visitor<'de> for ProtobufValue {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a JSON value")
+    }
+
+    accept_scalars! {
+        visit_unit() visit_bool(bool) visit_i64(i64) visit_u64(u64) visit_f64(f64) visit_str(&str)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Self, A::Error> {
+        while elements.next_element::<Self>()?.is_some() {}
+        Ok(self)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Self, A::Error> {
+        let mut keys = HashSet::new();
+        while let Some(key) = entries.next_key::<String>()? {
+            if let Some(key) = keys.replace(key) {
+                let message = format_args!("the key {key:?} is repeated");
+                return Err(de::Error::custom(message));
+            }
+            entries.next_value::<Self>()?;
+        }
+        Ok(self)
     }
 }

@@ -48,10 +48,6 @@ impl ExistingSignature {
         Some(Self { bytes, content })
     }
 
-    pub fn get_bytes(&self) -> &[u8] {
-        &self.bytes
-    }
-
     /// Returns the algorithm of the digest that [`Self::encode_verified`] takes from the content.
     pub fn get_hash_algorithm(&self) -> Option<HashAlgorithm> {
         match &self.content {

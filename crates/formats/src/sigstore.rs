@@ -9,7 +9,8 @@ use frostproof_protocol::{
     PublicKey,
     json::{JsonError, parse_json},
 };
-use serde::{Deserialize, de::IgnoredAny};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
+use serde_json::Value;
 use sha2::{Digest, Sha256};
 use sigstore_types::bundle::{
     Bundle, MediaType, PublicKeyIdentifier, SignatureContent, VerificationMaterial,
@@ -58,6 +59,41 @@ pub fn encode_sigstore_bundle(
         SignatureContent::DsseEnvelope(parse_json(envelope).map_err(SigstoreBundleError::Json)?),
     );
     Ok((serde_json::to_string(&bundle).expect("a bundle holds only strings") + "\n").into())
+}
+
+/// Returns `bundle` with the DSSE `envelope`, in an encoding that cosign reads. It keeps the
+/// verification material, to which another tool can have added a log entry or a timestamp.
+pub fn repair_sigstore_bundle(
+    bundle: &[u8],
+    envelope: &[u8],
+    group_key: &PublicKey,
+) -> Result<Vec<u8>, SigstoreBundleError> {
+    /// `mediaType` is first, for [`is_sigstore_bundle`].
+    #[derive(Serialize, Deserialize)]
+    #[serde(rename_all = "camelCase")]
+    struct BundleFields {
+        media_type: Value,
+        verification_material: Value,
+        dsse_envelope: Value,
+    }
+    let parse_fields = |bytes| parse_json::<BundleFields>(bytes).map_err(SigstoreBundleError::Json);
+    let new_bundle = encode_sigstore_bundle(envelope, group_key)?;
+    let mut fields = parse_fields(bundle)?;
+    let has_key = ["publicKey", "certificate", "x509CertificateChain"]
+        .iter()
+        .any(|name| fields.verification_material[name].is_object());
+    if !has_key {
+        return Ok(new_bundle);
+    }
+    fields.dsse_envelope = parse_fields(&new_bundle)?.dsse_envelope;
+    let repaired = serde_json::to_string(&fields).expect("the fields are JSON values") + "\n";
+    let parse_value = |bytes| serde_json::from_slice::<Value>(bytes).ok();
+    let is_intact = parse_value(bundle) == parse_value(repaired.as_bytes());
+    Ok(if is_intact {
+        bundle.to_vec()
+    } else {
+        repaired.into()
+    })
 }
 
 /// Returns the unverified DSSE envelope of `bundle`, as the content of a signature file.

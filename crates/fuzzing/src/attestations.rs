@@ -10,7 +10,7 @@ const NAME: &str = "pkg:npm/left-pad@1.3.0";
 const CONTENT: &[u8] = b"release";
 const PREDICATE_TYPE: &str = "https://slsa.dev/provenance/v1";
 const PREDICATE: &[u8] =
-    br#"{"subject": [{"name": "other"}], "predicateType": "urn:other", "size": 1e999}"#;
+    br#"{"subject": [{"name": "other"}], "predicateType": "urn:other", "size": 1e300}"#;
 
 static KEY: LazyLock<SigningKey> = LazyLock::new(|| SigningKey::from_bytes(&[1; 32]));
 static VALID_BUNDLE: LazyLock<Vec<u8>> =

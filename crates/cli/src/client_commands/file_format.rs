@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use anyhow::Result;
 use frostproof_formats::{
     encode_sigstore_bundle, extract_sigstore_envelope, get_signature_extension, is_signature_file,
-    is_sigstore_bundle,
+    is_sigstore_bundle, repair_sigstore_bundle,
 };
 use frostproof_protocol::{Format, PublicKey};
 
@@ -58,6 +58,23 @@ impl FileFormat {
         match self {
             Self::Native(_) => Ok(native_bytes),
             Self::Sigstore => Ok(encode_sigstore_bundle(&native_bytes, group_key)?),
+        }
+    }
+
+    /// As [`Self::encode_file`], but keeps what else `file_bytes` hold.
+    pub fn repair_file(
+        self,
+        file_bytes: &[u8],
+        native_bytes: Vec<u8>,
+        group_key: &PublicKey,
+    ) -> Result<Vec<u8>> {
+        match self {
+            Self::Native(_) => Ok(native_bytes),
+            Self::Sigstore => Ok(repair_sigstore_bundle(
+                file_bytes,
+                &native_bytes,
+                group_key,
+            )?),
         }
     }
 

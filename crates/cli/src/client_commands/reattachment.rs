@@ -30,6 +30,8 @@ pub struct Job {
     /// Differs from the statement of `request` only for minisign's comment.
     pub file_statement: Statement,
     pub request: SignRequest,
+    /// The first key has an earlier run's refusal, which another run can have replaced.
+    pub follows_refusal: bool,
 }
 
 /// How a job gets its result.
@@ -94,10 +96,21 @@ impl Run<'_> {
             }
         }
         job.request.idempotency_key = exact_chain.format_key(0);
-        if self.retry_refused {
+        if self.retry_refused || job.follows_refusal {
             self.select_key(&mut job.request, &exact_chain).await?;
         }
         Ok(Step::Submit)
+    }
+
+    /// Returns whether `error` is an earlier run's refusal under a key that this run did not look up.
+    pub fn may_have_replacement(&self, request: &SignRequest, error: &Error) -> bool {
+        matches!(
+            error,
+            Error::Refused {
+                is_replayed: true,
+                ..
+            }
+        ) && !(self.assigned_keys.borrow()).contains(&request.idempotency_key)
     }
 
     /// Gives `request` the key of the chain's last request and returns its status, or gives it the
@@ -117,7 +130,8 @@ impl Run<'_> {
         Ok(status)
     }
 
-    /// Follows the replacement of a cancellation too, which releases up to 0.3.0 have made.
+    /// With `retry_refused`, follows the replacement of a cancellation too, which releases up to
+    /// 0.3.0 have made.
     async fn find_chain_end(
         &self,
         request: &SignRequest,
@@ -136,10 +150,12 @@ impl Run<'_> {
             let Some(status) = self.client.find_request(&id, timeout).await? else {
                 continue;
             };
-            let is_last = match status.state {
+            let is_last = match &status.state {
                 RequestState::Pending => true,
                 RequestState::Signed { .. } => !chain.is_dated,
-                RequestState::Refused { .. } => !self.retry_refused,
+                RequestState::Refused { code, .. } => {
+                    !self.retry_refused && code == RefusalCode::Cancelled.as_str()
+                }
             };
             let follows_signature =
                 end.is_some_and(|end| matches!(end.status.state, RequestState::Signed { .. }));

@@ -214,6 +214,7 @@ impl Arguments {
                                 file_index,
                                 file_statement: request.statement.clone(),
                                 request,
+                                follows_refusal: false,
                             })
                         }
                         Err(error) => report.record_error(error.into()),
@@ -306,9 +307,8 @@ impl Arguments {
         let namespace = self.namespace.as_deref().unwrap_or(FILE_NAMESPACE);
         let mut file = InputFile::new(path, self.digest.as_ref());
         let file_name = file.get_name()?;
-        let existing = read_signature_bytes(&signature_path)
-            .and_then(|bytes| self.format.decode_file(bytes))
-            .ok()
+        let existing_bytes = read_signature_bytes(&signature_path).unwrap_or_default();
+        let existing = (self.format.decode_file(existing_bytes.clone()).ok())
             .and_then(ExistingSignature::parse);
         if let Some(algorithm) = existing
             .as_ref()
@@ -339,8 +339,8 @@ impl Arguments {
             && let Some(verified) =
                 existing.encode_verified(statement.clone(), group_key, file_name, &mut file)
         {
-            if verified.bytes != existing.get_bytes() {
-                let bytes = self.format.encode_file(verified.bytes, group_key)?;
+            let bytes = (self.format).repair_file(&existing_bytes, verified.bytes, group_key)?;
+            if bytes != existing_bytes {
                 write_signature_file(&signature_path, &bytes)?;
             }
             postdated = (verified.dated).filter(|dated| is_in_future(dated.created_unix_seconds));

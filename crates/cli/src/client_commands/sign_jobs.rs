@@ -71,11 +71,12 @@ pub async fn execute_jobs(
             future::ready(None)
         });
     let handle_response = |file_index, request: &SignRequest, result: Result<SignedRequest, _>| {
-        let enqueue_request = |request| {
+        let enqueue_request = |request, follows_refusal| {
             enqueue_job(Job {
                 file_index,
                 file_statement: submitted_jobs.borrow()[&file_index].file_statement.clone(),
                 request,
+                follows_refusal,
             })
         };
         let signed = match result {
@@ -84,13 +85,16 @@ pub async fn execute_jobs(
             Err(Error::Rejected(problem))
                 if problem.code == "idempotency_key_reused" && has_variable_statement(request) =>
             {
-                return enqueue_request(request.clone());
+                return enqueue_request(request.clone(), false);
+            }
+            Err(error) if run.may_have_replacement(request, &error) => {
+                return enqueue_request(request.clone(), true);
             }
             Err(error) => return finish_job(file_index, Err(error.into())),
         };
         let (statement, file_name) = (&request.statement, files[file_index].get_name());
         if let Some(statement) = create_next_statement(statement, &signed.signature, &file_name) {
-            return enqueue_request(create_request(statement));
+            return enqueue_request(create_request(statement), false);
         }
         let file = VerifiedFile {
             request_id: signed.id,

@@ -4,11 +4,12 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     path::Path,
     process::ExitCode,
+    time::Instant,
 };
 
 use anyhow::Result;
 use frostproof_check::escape_control_characters;
-use frostproof_client::Error;
+use frostproof_client::{Error, Problem};
 use frostproof_protocol::{RefusalCode, RequestId};
 use serde::Serialize;
 
@@ -44,6 +45,8 @@ impl FileState {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ErrorKind {
     TimedOut,
+    /// The token was still valid when the run started.
+    TokenExpired,
     Refused,
     Cancelled,
     InvalidResponse,
@@ -54,7 +57,7 @@ pub enum ErrorKind {
 impl ErrorKind {
     pub fn get_state(self) -> FileState {
         match self {
-            Self::TimedOut => FileState::TimedOut,
+            Self::TimedOut | Self::TokenExpired => FileState::TimedOut,
             Self::Refused | Self::Cancelled => FileState::Refused,
             _ => FileState::Failed,
         }
@@ -62,7 +65,7 @@ impl ErrorKind {
 
     pub fn get_label(self) -> &'static str {
         match self {
-            Self::TimedOut => "no result",
+            Self::TimedOut | Self::TokenExpired => "no result",
             Self::Refused | Self::Cancelled | Self::Other => "not signed",
             Self::InvalidResponse => "not verified",
             Self::WriteFailed => "signed, but not saved",
@@ -74,6 +77,7 @@ impl ErrorKind {
             Self::TimedOut => {
                 "Acknowledged requests stay pending. Run the same command again to resume.".into()
             }
+            Self::TokenExpired => "Run the same command again with a new token.".into(),
             Self::Refused => {
                 "Once the cause of the refusal is removed, run again with --retry-refused.".into()
             }
@@ -99,6 +103,8 @@ pub struct FileReport {
     detail: Option<String>,
     #[serde(skip)]
     error_kind: Option<ErrorKind>,
+    #[serde(skip)]
+    started_at: Instant,
 }
 
 impl FileReport {
@@ -110,6 +116,7 @@ impl FileReport {
             request_id: None,
             detail: None,
             error_kind: None,
+            started_at: Instant::now(),
         }
     }
 
@@ -118,7 +125,7 @@ impl FileReport {
     }
 
     pub fn record_error(&mut self, error: anyhow::Error) {
-        let (kind, request_id) = classify_error(&error);
+        let (kind, request_id) = classify_error(&error, self.started_at);
         if kind != ErrorKind::WriteFailed {
             self.request_id = request_id;
         }
@@ -127,18 +134,33 @@ impl FileReport {
     }
 }
 
-pub fn classify_error(error: &anyhow::Error) -> (ErrorKind, Option<RequestId>) {
+/// `started_at` is the start of the run.
+pub fn classify_error(
+    error: &anyhow::Error,
+    started_at: Instant,
+) -> (ErrorKind, Option<RequestId>) {
     match error.downcast_ref() {
         Some(Error::Refused { id, code, .. }) if code == RefusalCode::Cancelled.as_str() => {
             (ErrorKind::Cancelled, Some(*id))
         }
         Some(Error::Refused { id, .. }) => (ErrorKind::Refused, Some(*id)),
         Some(Error::Timeout { id, .. }) => (ErrorKind::TimedOut, *id),
+        Some(Error::Rejected(problem)) if has_expired_since(problem, started_at) => {
+            (ErrorKind::TokenExpired, None)
+        }
         Some(Error::InvalidSignature { id, .. }) => (ErrorKind::InvalidResponse, Some(*id)),
         Some(Error::InvalidResponse(_)) => (ErrorKind::InvalidResponse, None),
         _ if error.is::<WriteError>() => (ErrorKind::WriteFailed, None),
         _ => (ErrorKind::Other, None),
     }
+}
+
+/// A token that had expired before `started_at` is a final error, so that a loop of reruns ends.
+/// A gateway gives the time since the expiry only in `detail`, for both kinds of token.
+fn has_expired_since(problem: &Problem, started_at: Instant) -> bool {
+    let age_seconds = (problem.detail.strip_suffix(" s ago"))
+        .and_then(|text| text.rsplit_once(" expired ")?.1.parse::<u64>().ok());
+    problem.status == 401 && age_seconds.is_some_and(|age| age <= started_at.elapsed().as_secs())
 }
 
 /// Prints the signature files to standard output, and what is missing to standard error.

@@ -210,3 +210,59 @@ fn sigstore_bundle_holds_the_dsse_envelope_and_verifies_only_under_the_given_key
         "must hold a dsseEnvelope",
     );
 }
+
+#[test]
+fn predicate_that_cosign_cannot_parse_is_not_submitted() {
+    let harness = Harness::start_default();
+    let file = harness.write_files("file", 1);
+    let attest = format!("{SIGN} {PROVENANCE} --predicate predicate {file}");
+    for (predicate, expected) in [
+        (
+            r#"{"a":[{"b":1,"\u0062":2}]}"#,
+            r#"the key "b" is repeated"#,
+        ),
+        (r#"{"name":"caf\udce9.txt"}"#, "surrogate"),
+        (r#"{"\udce9":1}"#, "surrogate"),
+        (r#"{"size":1e999}"#, "number out of range"),
+    ] {
+        fs::write(harness.get_path("predicate"), predicate).unwrap();
+        assert_contains(&harness.run_command(&attest, 1).stderr, expected);
+    }
+    assert!(harness.list_request_ids("").is_empty());
+    let predicate = r#"{"a":{"a":[null,true,-1,1e308,"\ud83d\ude00"]},"A":{"a":0}}"#;
+    fs::write(harness.get_path("predicate"), predicate).unwrap();
+    harness.run_command(&attest, 0);
+}
+
+#[test]
+fn rerun_repairs_a_sigstore_bundle_and_keeps_its_verification_material() {
+    let harness = Harness::start_default();
+    let file = harness.write_files("file", 1);
+    let sign = format!("{SIGN} --format sigstore {file}");
+    harness.run_command(&sign, 0);
+    let bundle_name = format!("{file}.sigstore.json");
+    let original = read_json(&harness, &bundle_name);
+    let repair_bundle = |text: String| {
+        fs::write(harness.get_path(&bundle_name), text).unwrap();
+        let report = harness.run_json_command(&sign, 0);
+        assert_eq!(report["files"][0]["state"], "already_signed");
+        read_json(&harness, &bundle_name)
+    };
+    let mut timestamped = original.clone();
+    timestamped["verificationMaterial"]["timestampVerificationData"] =
+        json!({"rfc3161Timestamps": [{"signedTimestamp": "AAAA"}]});
+    assert_eq!(repair_bundle(format!("\u{feff}{timestamped}")), timestamped);
+
+    let mut damaged = timestamped.clone();
+    damaged["dsseEnvelope"]["comment"] = json!("unknown field");
+    assert_eq!(repair_bundle(damaged.to_string()), timestamped);
+    damaged["dsseEnvelope"]["signatures"][0]["keyid"] = Value::Null;
+    assert_eq!(repair_bundle(damaged.to_string()), timestamped);
+    damaged["verificationMaterial"] = json!({});
+    assert_eq!(repair_bundle(damaged.to_string()), original);
+
+    let indented = format!("{timestamped:#}");
+    repair_bundle(indented.clone());
+    let text = fs::read_to_string(harness.get_path(&bundle_name)).unwrap();
+    assert_eq!(text, indented);
+}

@@ -141,3 +141,69 @@ fn github_job_renews_its_token_during_a_list() {
     drop(input);
     assert!(job.wait().unwrap().success());
 }
+
+/// `create_token` takes a lifetime in seconds, and returns the token's variable and value.
+fn check_expiry_statuses(harness: &Harness, create_token: impl Fn(u64) -> (&'static str, String)) {
+    let format_line = |index: u64| json!({"group": "group-0", "name": "a", "digest": format!("sha256:{index:064x}")});
+    // A busy machine needs a longer lifetime to sign the first line.
+    for lifetime_seconds in [2, 4, 8, 16, 32] {
+        let (variable, token) = create_token(lifetime_seconds);
+        let expiry_unix_ms = get_unix_ms() + 1000 * lifetime_seconds;
+        let create_job = |arguments| {
+            let mut job = harness.create_command(arguments);
+            job.env_remove("FROSTPROOF_TOKEN").env(variable, &token);
+            job
+        };
+        let mut job = (create_job("sign --from -").stdin(Stdio::piped()))
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let mut input = job.stdin.take().unwrap();
+        let mut output = BufReader::new(job.stdout.take().unwrap()).lines();
+        writeln!(input, "{}", format_line(0)).unwrap();
+        if !(output.next().unwrap().unwrap()).contains(r#""state":"signed""#) {
+            drop(input);
+            job.wait().unwrap();
+            continue;
+        }
+        wait_until(|| get_unix_ms() > expiry_unix_ms);
+        writeln!(input, "{}", format_line(1)).unwrap();
+        drop(input);
+        assert_contains(&output.next().unwrap().unwrap(), r#""state":"timed_out""#);
+        assert_eq!(job.wait().unwrap().code(), Some(4));
+
+        // A loop that repeats the command after status 4 ends.
+        harness.write_files("release", 1);
+        wait_until(|| {
+            let output = create_job("sign --group group-0 release-0").output();
+            output.unwrap().status.code() == Some(1)
+        });
+        return;
+    }
+    panic!("no token signed a line");
+}
+
+#[test]
+fn id_token_that_expires_during_a_run_exits_as_timed_out() {
+    let (harness, server) = (Harness::start_default(), IssuerServer::start());
+    add_publisher(&harness, &server, "--all-groups --claim repository_id=74");
+    let audience = format!("frostproof:{}", get_deployment_id(&harness));
+    check_expiry_statuses(&harness, |lifetime_seconds| {
+        let mut issuer = server.get_issuer();
+        issuer.lifetime_seconds = lifetime_seconds as i64;
+        ("FROSTPROOF_ID_TOKEN", issuer.create_token(&audience))
+    });
+}
+
+#[test]
+fn issued_token_that_expires_during_a_run_exits_as_timed_out() {
+    let harness = Harness::start_default();
+    check_expiry_statuses(&harness, |seconds| {
+        let arguments =
+            format!("tokens issue --name job --all-groups --expires-in-seconds {seconds}");
+        (
+            "FROSTPROOF_TOKEN",
+            harness.run_command(&arguments, 0).stdout,
+        )
+    });
+}

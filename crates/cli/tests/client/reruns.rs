@@ -142,8 +142,35 @@ fn retry_replaces_a_refusal_once_and_keeps_the_cancellation_of_its_replacement()
     submit_pending_request(&mut harness, &retry_command);
     harness.run_command("cancel --release v1", 0);
     harness.restart_signers();
-    assert_contains(&harness.run_command(&retry_command, 3).stderr, "cancelled");
+    for command in [&retry_command, SIGN] {
+        assert_contains(&harness.run_command(command, 3).stderr, "cancelled");
+    }
     assert_eq!(harness.list_request_ids("").len(), 3);
+}
+
+#[test]
+fn plain_rerun_reattaches_to_the_replacement_of_a_refusal() {
+    for (format, extension) in [(Format::Dsse, "dsse.json"), (Format::Minisign, "minisig")] {
+        let mut harness = Harness::start_with_formats(&[format]);
+        harness.write_files("package", 1);
+        let command = format!("{SIGN} --format {format}");
+        let retry_command = format!("{command} --retry-refused");
+        submit_expiring_request(&mut harness, &command);
+        submit_expiring_request(&mut harness, &retry_command);
+        harness.run_command(&command, 3);
+        assert_eq!(harness.list_request_ids("").len(), 2);
+
+        submit_pending_request(&mut harness, &retry_command);
+        harness.restart_signers();
+        // First the replacement may be pending, and then it is signed.
+        for _ in 0..2 {
+            harness.run_command(&command, 0);
+            harness.run_command("verify --group group-0 package-0", 0);
+            fs::remove_file(harness.get_path(&format!("package-0.{extension}"))).unwrap();
+        }
+        let comment_count = usize::from(format == Format::Minisign);
+        assert_eq!(harness.list_request_ids("").len(), 3 + comment_count);
+    }
 }
 
 #[test]
@@ -169,6 +196,7 @@ async fn retry_attaches_to_the_replacement_of_a_cancellation_by_release_0_3_0() 
     let client = Client::new(harness.create_client_options()).unwrap();
     let request = create_keyed_request(create_package_statement(Format::Dsse), 1);
     client.submit(&request, TIMEOUT).await.unwrap();
+    assert_contains(&harness.run_command(SIGN, 3).stderr, "cancelled");
     harness.run_command(&format!("{SIGN} --retry-refused"), 0);
     assert_eq!(harness.list_request_ids("").len(), 2);
 }
@@ -187,17 +215,20 @@ fn openpgp_rerun_reattaches_whatever_the_modification_time() {
     let retry_command = format!("{command} --retry-refused");
     set_modified_time(&harness, MODIFIED_UNIX_SECONDS);
     submit_expiring_request(&mut harness, &command);
+    set_modified_time(&harness, MODIFIED_UNIX_SECONDS + 2);
+    assert_contains(
+        &harness.run_command(&command, 3).stderr,
+        "deadline_exceeded",
+    );
     submit_pending_request(&mut harness, &retry_command);
     harness.restart_signers();
     for unix_seconds in [MODIFIED_UNIX_SECONDS + 1, u32::MAX] {
         set_modified_time(&harness, unix_seconds);
-        assert_contains(
-            &harness.run_command(&command, 3).stderr,
-            "deadline_exceeded",
-        );
-        harness.run_command(&retry_command, 0);
-        harness.run_command("verify --group group-0 package-0", 0);
-        fs::remove_file(harness.get_path("package-0.asc")).unwrap();
+        for command in [&command, &retry_command] {
+            harness.run_command(command, 0);
+            harness.run_command("verify --group group-0 package-0", 0);
+            fs::remove_file(harness.get_path("package-0.asc")).unwrap();
+        }
     }
     assert_eq!(harness.list_request_ids("").len(), 2);
 

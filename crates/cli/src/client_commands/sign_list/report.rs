@@ -45,6 +45,7 @@ pub struct Report {
     /// Why every further line would fail too.
     pub stop_cause: Option<String>,
     timeout: Duration,
+    started_at: Instant,
     signed_at: Instant,
     diagnostic_count: u64,
 }
@@ -57,6 +58,7 @@ impl Report {
             resume_line: None,
             stop_cause: None,
             timeout,
+            started_at: Instant::now(),
             signed_at: Instant::now(),
             diagnostic_count: 0,
         }
@@ -110,7 +112,7 @@ impl Report {
     }
 
     fn describe_error(&mut self, entry: &mut OutputLine, error: &anyhow::Error) {
-        let (kind, request_id) = classify_error(error);
+        let (kind, request_id) = classify_error(error, self.started_at);
         let detail = format!("{error:#}");
         self.diagnostic_count += 1;
         if self.diagnostic_count <= MAX_DIAGNOSTIC_COUNT {
