@@ -4,6 +4,7 @@
 //! and revocation apply (`journal/decisions/trusted-publishers.md`).
 
 use std::{
+    borrow::Cow,
     cmp::Reverse,
     collections::HashMap,
     sync::{Arc, Mutex, MutexGuard, Weak},
@@ -77,7 +78,10 @@ impl Job {
         let rules = Vec::from_iter(
             (publishers.iter())
                 .filter_map(|record| record.scope.get_rule())
-                .filter(|rule| rule.find_mismatch(claims).is_none()),
+                .filter(|rule| {
+                    rule.find_mismatch(&self.id_token.select_claims(rule))
+                        .is_none()
+                }),
         );
         let is_listed = |rule: &PublisherRule| {
             let key = rule.compute_requester_key();
@@ -112,12 +116,10 @@ impl Job {
             STORED_CLAIM_NAMES.contains(&name.as_str())
                 || rule.is_some_and(|rule| rule.claims.contains_key(name))
         };
-        let claims = self
-            .verified
-            .claims
-            .iter()
-            .filter(|(name, _)| is_stored(name));
-        claims
+        let claims = rule.map_or(Cow::Borrowed(&self.verified.claims), |rule| {
+            self.id_token.select_claims(rule)
+        });
+        (claims.iter().filter(|(name, _)| is_stored(name)))
             .map(|(name, value)| (name.clone(), value.clone()))
             .collect()
     }
@@ -160,24 +162,24 @@ impl IdTokenVerifier {
         bearer_hash: &Hash,
     ) -> Result<(Arc<TokenRecord>, Arc<Job>), Problem> {
         if let Some(job) = self.find_cached_job(bearer_hash) {
-            return Ok((self.find_publisher(&job.verified.claims)?, job));
+            return Ok((self.find_publisher(&job)?, job));
         }
         let (id_token, key) = self.parse_bearer(bearer)?;
         let issuer = id_token.get_issuer();
-        let issuer_key = (self
+        let issuer_keys = (self
             .lock_keys()
-            .get_key(self.get_time(), issuer, id_token.get_key_id())
-            .cloned())
+            .get_keys(self.get_time(), issuer, id_token.get_key_id())
+            .map(<[_]>::to_vec))
         .ok_or_else(|| create_unavailable_error(issuer, "the token's key is not cached"))?;
         let unix_ms = get_unix_ms();
-        let verified = id_token.verify(issuer_key, unix_ms)?;
+        let verified = id_token.verify(&issuer_keys, unix_ms)?;
         verified.check_expiry(unix_ms, 0)?;
-        let publisher = self.find_publisher(&verified.claims)?;
         let job = Arc::new(Job {
             id_token,
             verified,
             key,
         });
+        let publisher = self.find_publisher(&job)?;
         let mut jobs = self.lock_jobs();
         if jobs.len() >= MAX_CACHED_COUNT {
             jobs.clear();
@@ -224,8 +226,7 @@ impl IdTokenVerifier {
     }
 
     pub fn is_cached_bearer_valid(&self, bearer_hash: &Hash) -> bool {
-        (self.find_cached_job(bearer_hash))
-            .is_some_and(|job| self.find_publisher(&job.verified.claims).is_ok())
+        (self.find_cached_job(bearer_hash)).is_some_and(|job| self.find_publisher(&job).is_ok())
     }
 
     /// Returns no job whose token has expired, or whose key its issuer has withdrawn.
@@ -235,9 +236,9 @@ impl IdTokenVerifier {
         let (issuer, key_id) = (job.id_token.get_issuer(), job.id_token.get_key_id());
         let is_current = self
             .lock_keys()
-            .get_key(self.get_time(), issuer, key_id)?
-            .jwk
-            == job.verified.key.jwk;
+            .get_keys(self.get_time(), issuer, key_id)?
+            .iter()
+            .any(|key| key.jwk == job.verified.key.jwk);
         is_current.then_some(job)
     }
 
@@ -254,21 +255,20 @@ impl IdTokenVerifier {
             .ok_or_else(|| TokenError::UntrustedIssuer(issuer.to_owned()))
     }
 
-    fn find_publisher(&self, claims: &Claims) -> Result<Arc<TokenRecord>, Problem> {
+    fn find_publisher(&self, job: &Job) -> Result<Arc<TokenRecord>, Problem> {
+        let claims = &job.verified.claims;
         self.check_issuer(&claims["iss"])?;
         let candidates = list_ranked_publishers(&self.reader, claims);
         let mut mismatches = Vec::new();
         for record in &candidates {
             let rule = record.scope.get_rule().expect("it is a publisher");
-            match rule.find_mismatch(claims) {
+            match rule.find_mismatch(&job.id_token.select_claims(rule)) {
                 None => return Ok(record.clone()),
                 Some(name) => mismatches.push((record, name, &rule.claims[name])),
             }
         }
         let describe_mismatch = |(record, name, expected): (&Arc<TokenRecord>, &str, &String)| {
-            let actual = claims
-                .get(name)
-                .map_or("absent".to_owned(), |value| format!("{value:?}"));
+            let actual = job.id_token.describe_mismatched_claim(name);
             format!(
                 "the claim {name} is {actual}, but publisher {} requires {expected:?}",
                 record.name

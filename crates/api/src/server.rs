@@ -285,6 +285,7 @@ fn configure_http() -> auto::Builder<TokioExecutor> {
         .timer(TokioTimer::new())
         .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
         .max_send_buf_size(SLICE_BYTES)
+        .max_header_list_size(SLICE_BYTES as u32)
         .keep_alive_interval(IDLE_TIMEOUT)
         .max_concurrent_streams(MAX_CONCURRENT_STREAMS);
     http

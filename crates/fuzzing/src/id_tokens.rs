@@ -42,10 +42,7 @@ fn verify_bearer(bearer: &str, keys: &KeySet) -> Option<VerifiedToken> {
     let (text, job_key) = split_bearer(bearer).ok()?;
     let token = IdToken::parse(text, &create_audience(job_key)).ok()?;
     token
-        .verify(
-            keys.get_key(token.get_key_id())?.clone(),
-            1000 * UNIX_SECONDS,
-        )
+        .verify(keys.get_keys(token.get_key_id())?, 1000 * UNIX_SECONDS)
         .ok()
 }
 

@@ -1,10 +1,11 @@
 //! Fetches an issuer's keys (OpenID Connect Discovery 1.0, section 4), from its own origin only.
 
-use std::{sync::Arc, thread, time::Duration};
+use std::{env, sync::Arc, thread, time::Duration};
 
+use hyper_util::client::proxy::matcher::Matcher;
 use serde::Deserialize;
 use ureq::{
-    Agent, Proxy,
+    Agent, Proxy, ProxyProtocol,
     http::Uri,
     tls::{RootCerts, TlsConfig},
 };
@@ -40,7 +41,7 @@ pub(crate) fn fetch_keys(issuer: &str) -> Result<KeySet, String> {
         jwks_uri: String,
     }
     let issuer_uri = parse_issuer(issuer)?;
-    let agent = create_agent(&issuer_uri);
+    let agent = create_agent(find_proxy(&issuer_uri, |name| env::var(name).ok())?);
     let url = format!(
         "{}/.well-known/openid-configuration",
         issuer.trim_end_matches('/')
@@ -59,7 +60,37 @@ pub(crate) fn fetch_keys(issuer: &str) -> Result<KeySet, String> {
     KeySet::parse(&fetch_document(&agent, &discovery.jwks_uri)?)
 }
 
-fn create_agent(issuer: &Uri) -> Agent {
+/// Follows the clients' rules. `ureq`'s own look-up takes any scheme's variable, and does not apply
+/// an entry of `NO_PROXY` to its subdomains.
+pub(crate) fn find_proxy(
+    issuer: &Uri,
+    read_variable: impl Fn(&str) -> Option<String>,
+) -> Result<Option<Proxy>, String> {
+    let read_first = |names: [&str; 2]| {
+        (names.into_iter().filter_map(&read_variable)).find(|value| !value.trim().is_empty())
+    };
+    // `ALL_PROXY` often names a SOCKS proxy for other programs.
+    let fallback = read_first(["ALL_PROXY", "all_proxy"]).filter(|url| !url.starts_with("socks"));
+    let Some(url) = read_first(["HTTPS_PROXY", "https_proxy"]).or(fallback) else {
+        return Ok(None);
+    };
+    let excluded_hosts = read_first(["NO_PROXY", "no_proxy"]).unwrap_or_default();
+    // The matcher only decides whether to use a proxy. It excludes plain HTTP, in whose responses a
+    // proxy could replace the keys.
+    let matcher = Matcher::builder()
+        .https("http://proxy")
+        .no(excluded_hosts.replace("*.", "."));
+    if matcher.build_lossy().intercept(issuer).is_none() {
+        return Ok(None);
+    }
+    // The value can hold a password, so the error omits it.
+    (Proxy::new(url.trim()).ok())
+        .filter(|proxy| matches!(proxy.protocol(), ProxyProtocol::Http | ProxyProtocol::Https))
+        .map(Some)
+        .ok_or_else(|| "HTTPS_PROXY or ALL_PROXY is not an http or https URL".to_owned())
+}
+
+fn create_agent(proxy: Option<Proxy>) -> Agent {
     #[expect(
         deprecated,
         reason = "ring has no post-quantum key exchange, but needs no cmake"
@@ -70,8 +101,7 @@ fn create_agent(issuer: &Uri) -> Agent {
         .unversioned_rustls_crypto_provider(provider);
     Agent::config_builder()
         .tls_config(tls_config.build())
-        // A proxy could replace the keys in a plain HTTP response.
-        .proxy(Proxy::try_from_env().filter(|_| issuer.scheme_str() == Some("https")))
+        .proxy(proxy)
         .max_redirects(0)
         .http_status_as_error(false)
         .timeout_global(Some(FETCH_TIMEOUT))

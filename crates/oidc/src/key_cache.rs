@@ -65,22 +65,23 @@ impl KeyCache {
         }
     }
 
-    pub fn get_key(&self, now: Duration, issuer: &str, key_id: &str) -> Option<&Arc<IssuerKey>> {
+    pub fn get_keys(&self, now: Duration, issuer: &str, key_id: &str) -> Option<&[Arc<IssuerKey>]> {
         let state = self.issuers.get(issuer)?;
-        (state.keys.get_key(key_id)).filter(|_| now < state.fetched_at + MAX_KEY_AGE)
+        (state.keys.get_keys(key_id)).filter(|_| now < state.fetched_at + MAX_KEY_AGE)
     }
 
-    /// Returns `None` if the caller must ask again after the next fetch. Only a fetch that began after
-    /// the token was `received_at` shows that the issuer lacks its key, which may be new.
+    /// Returns the keys with `key_id`, or `None` if the caller must ask again after the next fetch. Only
+    /// a fetch that began after the token was `received_at` shows that the issuer lacks its key, which
+    /// may be new.
     pub fn request_key(
         &mut self,
         now: Duration,
         received_at: Duration,
         issuer: &str,
         key_id: &str,
-    ) -> Result<Option<Arc<IssuerKey>>, TokenError> {
-        if let Some(key) = self.get_key(now, issuer, key_id) {
-            return Ok(Some(key.clone()));
+    ) -> Result<Option<Vec<Arc<IssuerKey>>>, TokenError> {
+        if let Some(keys) = self.get_keys(now, issuer, key_id) {
+            return Ok(Some(keys.to_vec()));
         }
         let state = (self.issuers.get_mut(issuer))
             .ok_or_else(|| TokenError::UntrustedIssuer(issuer.to_owned()))?;

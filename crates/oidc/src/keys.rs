@@ -40,9 +40,9 @@ impl IssuerKey {
     }
 }
 
-/// By key id.
+/// By key id, which several keys can share (RFC 7517, section 4.5).
 #[derive(Clone, Debug, Default)]
-pub struct KeySet(pub(crate) BTreeMap<String, Arc<IssuerKey>>);
+pub struct KeySet(pub(crate) BTreeMap<String, Vec<Arc<IssuerKey>>>);
 
 impl KeySet {
     /// Ignores the keys that it cannot use, as RFC 7517, section 5, asks.
@@ -57,18 +57,23 @@ impl KeySet {
             let key = IssuerKey::from_jwk(serde_json::from_value(value).ok()?)?;
             Some((key.jwk.common.key_id.clone()?, Arc::new(key)))
         });
-        Ok(Self(keys.take(MAX_KEY_COUNT).collect()))
+        let mut set = Self::default();
+        for (key_id, key) in keys.take(MAX_KEY_COUNT) {
+            set.0.entry(key_id).or_default().push(key);
+        }
+        Ok(set)
     }
 
     /// Compares the key itself, since an issuer may renew the certificates beside it.
     pub fn contains(&self, jwk: &Jwk) -> bool {
         self.0
             .values()
+            .flatten()
             .any(|key| key.jwk.algorithm == jwk.algorithm)
     }
 
-    pub fn get_key(&self, key_id: &str) -> Option<&Arc<IssuerKey>> {
-        self.0.get(key_id)
+    pub fn get_keys(&self, key_id: &str) -> Option<&[Arc<IssuerKey>]> {
+        self.0.get(key_id).map(Vec::as_slice)
     }
 }
 

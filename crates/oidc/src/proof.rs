@@ -48,13 +48,13 @@ impl JobProof {
             return fail("issuer_key is no RS256 or ES256 key".to_owned());
         };
         token.check_signature(&key)?;
-        let claims = token.get_unverified_claims();
-        if let Some(name) = self.rule.find_mismatch(claims) {
+        let claims = token.select_claims(&self.rule);
+        if let Some(name) = self.rule.find_mismatch(&claims) {
             return fail(format!("its claim {name} does not match the rule"));
         }
         let message = JobAuthorization::new(descriptor, statement_hash).to_canonical_bytes();
         match verify_signature(job_key, &message, &authorization.signature) {
-            Ok(()) => Ok(claims.clone()),
+            Ok(()) => Ok(claims.into_owned()),
             Err(_) => fail(format!(
                 "its key has not authorized the statement {statement_hash}"
             )),

@@ -9,7 +9,7 @@ use ring::{
 use serde_json::{Value, json};
 
 use crate::{
-    fetch::fetch_keys,
+    fetch::{fetch_keys, find_proxy},
     fixture::{Issuer, IssuerServer, KeyService, create_gitlab_claims},
     key_cache::{MAX_KEY_AGE, MIN_FETCH_INTERVAL, REFRESH_INTERVAL, RETRY_INTERVAL},
     *,
@@ -30,7 +30,7 @@ fn create_key_set(key_index: usize) -> KeySet {
 fn verify_token(text: &str, keys: &KeySet) -> Result<VerifiedToken, TokenError> {
     let token = IdToken::parse(text, AUDIENCE)?;
     token.verify(
-        keys.get_key(token.get_key_id()).unwrap().clone(),
+        keys.get_keys(token.get_key_id()).unwrap(),
         1000 * UNIX_SECONDS,
     )
 }
@@ -77,7 +77,11 @@ fn token_needs_its_only_audience_and_a_plausible_period() {
         ("nbf", json!(UNIX_SECONDS + 61), "becomes valid in 61 s"),
         ("iat", json!(UNIX_SECONDS + 61), "becomes valid in 61 s"),
         ("iss", json!([URL]), "it has no iss"),
-        ("padding", json!("a".repeat(8192)), "expected at most 8192"),
+        (
+            "padding",
+            json!("a".repeat(18 << 10)),
+            "expected at most 24576",
+        ),
     ] {
         let message = verify_with_claim(name, value).unwrap_err().to_string();
         assert!(message.contains(cause), "{message}");
@@ -102,7 +106,7 @@ fn token_cannot_choose_its_algorithm_or_key() {
         key_index: 1,
         ..issuer.clone()
     };
-    let stranger_key = &create_key_set(1).0["key-1"].jwk;
+    let stranger_key = &create_key_set(1).0["key-1"][0].jwk;
     let message = strip_signature(sign(&issuer, json!({"alg": "HS256", "kid": "key-0"})));
     let hmac_key = hmac::Key::new(hmac::HMAC_SHA256, issuer.encode_key_set().as_bytes());
     for token in [
@@ -158,6 +162,35 @@ fn key_set_yields_es256_keys_and_no_secret_or_unknown_ones() {
 }
 
 #[test]
+fn each_key_of_one_id_verifies_its_tokens() {
+    let issuers = [0, 1].map(|key_index| Issuer {
+        key_index,
+        ..Issuer::new(URL)
+    });
+    let mut jwks = Vec::from_iter(issuers.iter().map(|issuer| {
+        let mut document: Value = serde_json::from_str(&issuer.encode_key_set()).unwrap();
+        document["keys"][0]["kid"] = json!("shared");
+        document["keys"][0].take()
+    }));
+    let coordinate = URL_SAFE_NO_PAD.encode([1; 32]);
+    let ec_key =
+        json!({"kty": "EC", "crv": "P-256", "kid": "shared", "x": coordinate, "y": coordinate});
+    jwks.insert(1, ec_key);
+    let parse_keys = |jwks| KeySet::parse(json!({"keys": jwks}).to_string().as_bytes()).unwrap();
+    let claims = json!({"iss": URL, "aud": AUDIENCE, "exp": UNIX_SECONDS + 1}).to_string();
+    let tokens = issuers
+        .map(|issuer| issuer.sign_parts(br#"{"alg":"RS256","kid":"shared"}"#, claims.as_bytes()));
+    let (all_keys, later_keys) = (parse_keys(&jwks[..]), parse_keys(&jwks[1..]));
+    for (token, is_withdrawn) in tokens.iter().zip([true, false]) {
+        let key = verify_token(token, &all_keys).unwrap().key;
+        assert!(all_keys.contains(&key.jwk));
+        assert_eq!(later_keys.contains(&key.jwk), !is_withdrawn);
+    }
+    let error = verify_token(&tokens[0], &later_keys).unwrap_err();
+    assert!(error.to_string().contains("has not signed it"), "{error}");
+}
+
+#[test]
 fn rule_matches_each_claim_as_text() {
     let issuer = Issuer {
         claims: create_gitlab_claims(),
@@ -165,6 +198,7 @@ fn rule_matches_each_claim_as_text() {
     };
     let token = issuer.create_token_at(AUDIENCE, UNIX_SECONDS);
     let claims = verify_token(&token, &create_key_set(0)).unwrap().claims;
+    let token = IdToken::parse(&token, AUDIENCE).unwrap();
     let mut rule = issuer.create_rule();
     for (name, value, is_match) in [
         ("runner_id", "1", true),
@@ -174,6 +208,7 @@ fn rule_matches_each_claim_as_text() {
         ("user_identities", "*", false),
     ] {
         rule.claims = [(name.to_owned(), value.to_owned())].into();
+        let claims = token.select_claims(&rule);
         assert_eq!(rule.find_mismatch(&claims), (!is_match).then_some(name));
     }
     rule.issuer.push('/');
@@ -218,7 +253,7 @@ fn rule_needs_an_immutable_claim_and_an_authenticated_issuer() {
 fn fetch_never_leaves_the_issuers_origin() {
     let (server, other) = (IssuerServer::start(), IssuerServer::start());
     let (url, other_url) = (server.get_issuer().url, other.get_issuer().url);
-    assert!(fetch_keys(&url).unwrap().get_key("key-0").is_some());
+    assert!(fetch_keys(&url).unwrap().get_keys("key-0").is_some());
     for (service, cause) in [
         (KeyService::Failing, "status 503"),
         (
@@ -243,6 +278,63 @@ fn fetch_never_leaves_the_issuers_origin() {
     assert_eq!(other.lock_state().paths, [""; 0]);
 }
 
+#[test]
+fn list_of_ids_satisfies_no_rule() {
+    let mut issuer = Issuer::new(URL);
+    issuer.claims["repository_id"] = json!(["74"]);
+    let token = IdToken::parse(&issuer.create_token(AUDIENCE), AUDIENCE).unwrap();
+    let rule = issuer.create_rule();
+    assert_eq!(
+        rule.find_mismatch(&token.select_claims(&rule)),
+        Some("repository_id")
+    );
+}
+
+#[test]
+fn fetch_selects_its_proxy_by_scheme_and_host() {
+    let find_host = |issuer: &str, variables: &str| {
+        let read_variable = |name: &str| {
+            let mut pairs = variables.split(';').filter_map(|pair| pair.split_once('='));
+            Some(pairs.find(|pair| pair.0 == name)?.1.to_owned())
+        };
+        find_proxy(&issuer.parse().unwrap(), read_variable)
+            .map(|proxy| proxy.map(|proxy| proxy.host().to_owned()))
+    };
+    let issuer = "https://gitlab.corp.example";
+    for (variables, expected) in [
+        (
+            "ALL_PROXY=http://all;HTTPS_PROXY=http://user:a%40@secure:1",
+            Some("secure"),
+        ),
+        ("HTTPS_PROXY=;https_proxy= secure:1 ", Some("secure")),
+        ("HTTP_PROXY=http://plain;ALL_PROXY=http://all", Some("all")),
+        ("HTTP_PROXY=http://plain;ALL_PROXY=socks5://all", None),
+        ("HTTPS_PROXY=secure:1;NO_PROXY=other, corp.example", None),
+        ("HTTPS_PROXY=secure:1;no_proxy=*.corp.example", None),
+        ("HTTPS_PROXY=secure:1;NO_PROXY=*", None),
+        ("HTTPS_PROXY=secure:1;NO_PROXY=orp.example", Some("secure")),
+    ] {
+        assert_eq!(
+            find_host(issuer, variables).unwrap().as_deref(),
+            expected,
+            "{variables}"
+        );
+    }
+    assert_eq!(
+        find_host("http://127.0.0.1", "HTTPS_PROXY=secure:1"),
+        Ok(None)
+    );
+    for variables in [
+        "HTTPS_PROXY=socks5://user:secret@host",
+        "HTTPS_PROXY=a secret",
+    ] {
+        assert_eq!(
+            find_host(issuer, variables).unwrap_err(),
+            "HTTPS_PROXY or ALL_PROXY is not an http or https URL"
+        );
+    }
+}
+
 fn create_filled_cache() -> KeyCache {
     let mut cache = KeyCache::default();
     cache.add_issuer(URL);
@@ -263,7 +355,7 @@ fn cached_keys_bridge_an_outage_for_a_limited_time() {
     );
     assert!(
         cache
-            .get_key(MAX_KEY_AGE - MIN_FETCH_INTERVAL, URL, "key-0")
+            .get_keys(MAX_KEY_AGE - MIN_FETCH_INTERVAL, URL, "key-0")
             .is_some()
     );
 
@@ -315,7 +407,7 @@ fn invented_key_ids_neither_flood_an_issuer_nor_hide_its_new_key() {
         cache.request_key(2 * next, later, URL, "key-1"),
         Ok(Some(_))
     ));
-    assert!(cache.get_key(2 * next, URL, "key-0").is_none());
+    assert!(cache.get_keys(2 * next, URL, "key-0").is_none());
 }
 
 #[test]

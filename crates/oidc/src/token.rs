@@ -1,15 +1,16 @@
 //! The checks of one ID token (OpenID Connect Core 1.0, section 3.1.3.7).
 
-use std::sync::Arc;
+use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
-use frostproof_protocol::Claims;
-use jsonwebtoken::{Validation, dangerous::insecure_decode, errors::ErrorKind};
+use frostproof_protocol::{Claims, IMMUTABLE_CLAIM_NAMES, PublisherRule};
+use jsonwebtoken::{Algorithm, Validation, dangerous::insecure_decode, errors::ErrorKind};
 use serde::de::IgnoredAny;
 use serde_json::{Map, Value};
 
 use crate::{IssuerKey, keys::RING_PROVIDER};
 
-const MAX_TOKEN_BYTES: usize = 8 << 10;
+/// GitLab's `groups_direct` has up to 200 paths. A gateway reads 32 KiB of headers.
+const MAX_TOKEN_BYTES: usize = 24 << 10;
 /// How far an issuer's clock may be ahead.
 const MAX_CLOCK_SKEW_SECONDS: u64 = 60;
 /// GitLab's tokens last as long as their job may run, which can be days.
@@ -37,12 +38,31 @@ fn create_invalid_error(cause: impl ToString) -> TokenError {
     TokenError::Invalid(cause.to_string())
 }
 
+pub(crate) fn check_token_size(text: &str, max_bytes: usize) -> Result<(), TokenError> {
+    match text.len() {
+        size if size <= max_bytes => Ok(()),
+        size => Err(create_invalid_error(format_args!(
+            "it has {size} bytes, expected at most {max_bytes}"
+        ))),
+    }
+}
+
+fn convert_to_text(value: Value) -> Option<String> {
+    match value {
+        Value::String(text) => Some(text),
+        Value::Number(_) | Value::Bool(_) => Some(value.to_string()),
+        _ => None,
+    }
+}
+
 /// A well-formed token whose signature is not verified. Not `Debug`, because it holds the token.
 pub struct IdToken {
     text: String,
     issuer: String,
     key_id: String,
+    algorithm: Algorithm,
     claims: Claims,
+    list_claims: BTreeMap<String, Vec<String>>,
     expiry_unix_seconds: u64,
     start_unix_seconds: u64,
 }
@@ -50,6 +70,7 @@ pub struct IdToken {
 /// Proves that the issuer's key has signed the claims.
 #[derive(Clone, Debug)]
 pub struct VerifiedToken {
+    /// Without the lists, for which there is [`IdToken::select_claims`].
     pub claims: Claims,
     pub expiry_unix_seconds: u64,
     pub key: Arc<IssuerKey>,
@@ -58,13 +79,7 @@ pub struct VerifiedToken {
 impl IdToken {
     /// Fails unless `audience` is the token's only audience. Any other could replay the token.
     pub fn parse(text: &str, audience: &str) -> Result<Self, TokenError> {
-        if text.len() > MAX_TOKEN_BYTES {
-            let cause = format!(
-                "it has {} bytes, expected at most {MAX_TOKEN_BYTES}",
-                text.len()
-            );
-            return Err(TokenError::Invalid(cause));
-        }
+        check_token_size(text, MAX_TOKEN_BYTES)?;
         let data = insecure_decode::<Map<String, Value>>(text).map_err(create_invalid_error)?;
         let mut fields = data.claims;
         let read_time = |name| {
@@ -93,16 +108,24 @@ impl IdToken {
             });
         }
         fields.insert("aud".to_owned(), actual);
-        let claims = fields.into_iter().filter_map(|(name, value)| match value {
-            Value::String(text) => Some((name, text)),
-            Value::Number(_) | Value::Bool(_) => Some((name, value.to_string())),
-            _ => None,
-        });
+        let (mut claims, mut list_claims) = (Claims::new(), BTreeMap::new());
+        for (name, value) in fields {
+            match value {
+                // A list of ids does not identify the job's repository.
+                Value::Array(values) if !IMMUTABLE_CLAIM_NAMES.contains(&name.as_str()) => {
+                    let elements = values.into_iter().filter_map(convert_to_text);
+                    list_claims.insert(name, elements.collect());
+                }
+                value => claims.extend(convert_to_text(value).map(|text| (name, text))),
+            }
+        }
         Ok(Self {
             text: text.to_owned(),
             issuer,
             key_id,
-            claims: claims.collect(),
+            algorithm: data.header.alg,
+            claims,
+            list_claims,
             expiry_unix_seconds,
             start_unix_seconds,
         })
@@ -120,9 +143,44 @@ impl IdToken {
         &self.key_id
     }
 
-    /// For discarding a token before any fetch.
-    pub fn get_unverified_claims(&self) -> &Claims {
-        &self.claims
+    /// Returns the claims to check against `rule` and to record. A list that the rule names has the
+    /// value of its first matching element. They are authentic once [`Self::verify`] has succeeded.
+    pub fn select_claims(&self, rule: &PublisherRule) -> Cow<'_, Claims> {
+        let mut claims = Cow::Borrowed(&self.claims);
+        for name in rule.claims.keys() {
+            let mut elements = self.list_claims.get(name).into_iter().flatten();
+            if let Some(element) = elements.find(|element| rule.matches_claim(name, element)) {
+                claims.to_mut().insert(name.clone(), element.clone());
+            }
+        }
+        claims
+    }
+
+    /// Describes the value of a claim that does not satisfy a rule.
+    pub fn describe_mismatched_claim(&self, name: &str) -> String {
+        match self.claims.get(name) {
+            Some(value) => format!("{value:?}"),
+            None if self.list_claims.contains_key(name) => {
+                "a list without a matching element".to_owned()
+            }
+            None => "absent".to_owned(),
+        }
+    }
+
+    /// Returns the one of `keys` that has signed the token.
+    fn find_signing_key(&self, keys: &[Arc<IssuerKey>]) -> Result<Arc<IssuerKey>, TokenError> {
+        let has_algorithm = |key: &Arc<IssuerKey>| key.algorithm == self.algorithm;
+        let mut reported_error = None;
+        for key in keys {
+            match self.check_signature(key) {
+                Ok(()) => return Ok(key.clone()),
+                Err(error) if reported_error.is_none() || has_algorithm(key) => {
+                    reported_error = Some(error)
+                }
+                Err(_) => {}
+            }
+        }
+        Err(reported_error.unwrap_or_else(|| create_invalid_error("its issuer has no key")))
     }
 
     pub(crate) fn check_signature(&self, key: &IssuerKey) -> Result<(), TokenError> {
@@ -149,9 +207,14 @@ impl IdToken {
         Ok(())
     }
 
-    /// `key` must be the issuer's. The caller also calls [`VerifiedToken::check_expiry`] at each use.
-    pub fn verify(&self, key: Arc<IssuerKey>, unix_ms: u64) -> Result<VerifiedToken, TokenError> {
-        self.check_signature(&key)?;
+    /// `keys` must be the issuer's, with the token's key id. The caller also calls
+    /// [`VerifiedToken::check_expiry`] at each use.
+    pub fn verify(
+        &self,
+        keys: &[Arc<IssuerKey>],
+        unix_ms: u64,
+    ) -> Result<VerifiedToken, TokenError> {
+        let key = self.find_signing_key(keys)?;
         let early_seconds = self.start_unix_seconds.saturating_sub(unix_ms / 1000);
         if early_seconds > MAX_CLOCK_SKEW_SECONDS {
             return Err(TokenError::Early { early_seconds });

@@ -60,13 +60,14 @@ impl PublisherRule {
         if claims.get("iss") != Some(&self.issuer) {
             return Some("iss");
         }
-        let is_satisfied = |name: &str, pattern: &str| {
-            (claims.get(name))
-                .is_some_and(|value| value == pattern || WildMatch::new(pattern).matches(value))
-        };
-        (self.claims.iter())
-            .find(|(name, pattern)| !is_satisfied(name, pattern))
-            .map(|(name, _)| name.as_str())
+        (self.claims.keys().map(String::as_str))
+            .find(|&name| !(claims.get(name)).is_some_and(|value| self.matches_claim(name, value)))
+    }
+
+    /// Returns whether the rule requires the claim `name`, and `value` satisfies it.
+    pub fn matches_claim(&self, name: &str, value: &str) -> bool {
+        (self.claims.get(name))
+            .is_some_and(|pattern| value == pattern || WildMatch::new(pattern).matches(value))
     }
 }
 

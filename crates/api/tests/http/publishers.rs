@@ -427,3 +427,48 @@ async fn id_token_that_expires_during_the_upload_stores_nothing() {
     reply.expect_problem(401, "id_token_expired");
     assert_eq!(cluster.reader.get_totals().accepted_count, 1);
 }
+
+#[tokio::test]
+async fn token_with_200_groups_signs_over_both_http_versions_unless_it_is_bound() {
+    let (cluster, leader, _follower) = Cluster::start(Default::default()).await;
+    let server = IssuerServer::start();
+    let mut issuer = server.get_issuer();
+    add_publisher(&leader.client, create_publisher_body(&issuer)).await;
+    issuer.claims["groups_direct"] = (0..200).map(|index| format!("{index:080}")).collect();
+    let token = issuer.create_token(&get_audience(&cluster, None));
+    submit_with(&leader.client, &token).await.expect_status(202);
+
+    let call = (leader.client.with_token(&token)).build_call(Method::GET, "/v1/groups/group-0");
+    let http2 = create_client_builder().http2_prior_knowledge();
+    let response = http2.build().unwrap().execute(call.build().unwrap()).await;
+    assert_eq!(response.unwrap().status(), 200);
+
+    let key = SigningKey::from_bytes(&[1; 32]);
+    let token = issuer.create_token(&get_audience(&cluster, Some(&key)));
+    let reply = submit_with(&leader.client, &format_bound_bearer(&token, &key)).await;
+    assert!(reply.text.contains("at most 8192"), "{}", reply.text);
+    reply.expect_problem(401, "invalid_id_token");
+}
+
+#[tokio::test]
+async fn element_of_a_list_satisfies_a_claim_and_is_stored() {
+    let (cluster, leader, _follower) = Cluster::start(Default::default()).await;
+    let server = IssuerServer::start();
+    let mut issuer = server.get_issuer();
+    let mut body = create_publisher_body(&issuer);
+    body["claims"]["groups_direct"] = json!("example/*/releasers");
+    add_publisher(&leader.client, body).await;
+    let audience = get_audience(&cluster, None);
+    // A wildcard does not span elements.
+    issuer.claims["groups_direct"] = json!(["example/developers", "other/releasers"]);
+    let reply = submit_with(&leader.client, &issuer.create_token(&audience)).await;
+    assert!(reply.text.contains("a list without"), "{}", reply.text);
+    reply.expect_problem(401, "claim_mismatch");
+
+    issuer.claims["groups_direct"] = json!(["example/developers", "example/web/releasers"]);
+    let reply = submit_with(&leader.client, &issuer.create_token(&audience)).await;
+    let id = get_id(&reply.expect_status(202)).parse().unwrap();
+    let stored = cluster.reader.get_request(&id).unwrap().unwrap();
+    let claims = stored.origin.unwrap().caller.unwrap().claims.clone();
+    assert_eq!(claims["groups_direct"], "example/web/releasers");
+}

@@ -174,12 +174,13 @@ impl JobTokens {
             &message.token,
             &format_audience(deployment_id, Some(&job_key)),
         )?;
-        if let Some(name) = rule.find_mismatch(token.get_unverified_claims()) {
+        let claims = token.select_claims(rule);
+        if let Some(name) = rule.find_mismatch(&claims) {
             return Err(TokenError::Invalid(format!(
                 "its claim {name} does not match its publisher's rule"
             )));
         }
-        let Some(key) = (self.keys).request_key(
+        let Some(keys) = (self.keys).request_key(
             now.monotonic,
             received_at,
             &rule.issuer,
@@ -189,7 +190,7 @@ impl JobTokens {
             // The next fetch probably fails too, and waiting rounds make this signer look slow.
             return self.keys.find_failure(&rule.issuer).map_or(Ok(false), Err);
         };
-        let verified = token.verify(key, now.unix_ms)?;
+        let verified = token.verify(&keys, now.unix_ms)?;
         verified.check_expiry(now.unix_ms, rule.authorization_seconds)?;
         let end_unix_ms = verified.compute_end_unix_ms(rule.authorization_seconds);
         if current.is_some_and(|job| job.end_unix_ms >= end_unix_ms) {
@@ -207,7 +208,7 @@ impl JobTokens {
             summary: Arc::new(JobSummary {
                 publisher_key,
                 token_hash,
-                claims: verified.claims,
+                claims: claims.into_owned(),
             }),
             end_unix_ms,
             received_at,
