@@ -4,13 +4,16 @@ import base64
 import json
 import os
 import signal
+import socket
 import ssl
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from types import SimpleNamespace
 from urllib.parse import parse_qs, urlsplit
 
 import httpx
@@ -20,7 +23,14 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import padding, rsa
 
 from cluster import BINARY, TIMEOUT_SECONDS, run_cluster, wait_until
-from frostproof import Client, DsseStatement, IdTokenError, RejectedError, SignRequest
+from frostproof import (
+    Client,
+    DsseStatement,
+    IdTokenError,
+    RejectedError,
+    SignRequest,
+    _job_identity,
+)
 
 
 def encode_part(data):
@@ -41,11 +51,14 @@ class Issuer(ThreadingHTTPServer):
             )
         self.key = rsa.generate_private_key(65537, 2048)
         self.lifetime_seconds = 3600
+        self.token_request_count = 0
+        self.is_token_available = threading.Event()
+        self.is_token_available.set()
 
     def create_token(self, audience, repository_id="74"):
         now = int(time.time())
         claims = {"iss": self.url, "aud": audience, "repository_id": repository_id}
-        claims |= {"iat": now, "exp": now + self.lifetime_seconds}
+        claims |= {"iat": now, "exp": now + self.lifetime_seconds, "teams": ["web", "release"]}
         parts = [{"alg": "RS256", "kid": "key"}, claims]
         message = ".".join(encode_part(json.dumps(part).encode()) for part in parts)
         signature = self.key.sign(message.encode(), padding.PKCS1v15(), hashes.SHA256())
@@ -56,6 +69,8 @@ class IssuerHandler(BaseHTTPRequestHandler):
     def do_GET(self):
         issuer, url, status = self.server, urlsplit(self.path), 200
         if url.path == "/token":
+            issuer.token_request_count += 1
+            issuer.is_token_available.wait()
             status = 200 if self.headers["Authorization"] == "Bearer request-token" else 401
             body = {"value": issuer.create_token(parse_qs(url.query)["audience"][0])}
         elif url.path == "/keys":
@@ -76,6 +91,7 @@ def run_issuer(cluster, monkeypatch, authority=None):
     with Issuer(authority) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         options = ["--name=ci", "--all-groups", "--claim=repository_id=74", "--json"]
+        options.append("--claim=teams=release")
         output = run_command(cluster, "publishers", "add", "--issuer", server.url, *options)
         server.publisher = json.loads(output)
         monkeypatch.delenv("FROSTPROOF_ID_TOKEN", raising=False)
@@ -85,6 +101,7 @@ def run_issuer(cluster, monkeypatch, authority=None):
         try:
             yield server
         finally:
+            server.is_token_available.set()
             server.shutdown()
 
 
@@ -120,6 +137,31 @@ def test_github_job_renews_its_token(cluster, issuer):
         issuer.lifetime_seconds, expiry_time = 3600, time.time() + 3
         wait_until(lambda: time.time() > expiry_time)
         sign_payload(client)
+
+
+def test_calls_use_the_valid_token_while_its_renewal_hangs(cluster, issuer, monkeypatch):
+    clock = SimpleNamespace(monotonic=time.monotonic, sleep=time.sleep)
+    monkeypatch.setattr(_job_identity, "time", clock)
+    monkeypatch.setattr(_job_identity, "_REQUEST_TIMEOUT_SECONDS", 10 * TIMEOUT_SECONDS)
+    identity = _job_identity.find_job_credential(None)
+
+    def fetch_bearer():
+        return identity.fetch_bearer(clock.monotonic() + TIMEOUT_SECONDS)
+
+    first_bearer = fetch_bearer()
+    issuer.is_token_available.clear()
+    clock.monotonic = lambda: time.monotonic() + issuer.lifetime_seconds / 2
+    with ThreadPoolExecutor(1) as executor:
+        try:
+            for _ in range(3):
+                assert executor.submit(fetch_bearer).result(TIMEOUT_SECONDS / 2) == first_bearer
+            wait_until(lambda: issuer.token_request_count == 2)
+        finally:
+            # Another lifetime makes the next token differ within the same second.
+            issuer.lifetime_seconds += 1
+            issuer.is_token_available.set()
+    wait_until(lambda: fetch_bearer() != first_bearer)
+    assert issuer.token_request_count == 2
 
 
 def test_github_job_reports_a_refused_token_request(cluster, issuer, monkeypatch):
@@ -186,3 +228,21 @@ def test_members_verify_a_job_of_an_issuer_with_a_trusted_certificate(monkeypatc
                 return problem["code"] == "issuer_unavailable" and "cert" in problem["detail"]
 
             wait_until(is_certificate_rejected)
+
+
+def test_key_fetch_uses_no_proxy_of_another_scheme(monkeypatch, tmp_path):
+    authority = trustme.CA()
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+    monkeypatch.setenv("SSL_CERT_FILE", str(tmp_path / "ca.pem"))
+    for name in ("HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy", "NO_PROXY", "no_proxy"):
+        monkeypatch.delenv(name, raising=False)
+    # The socket is bound and does not listen, so it refuses connections.
+    with socket.socket() as proxy:
+        proxy.bind(("127.0.0.1", 0))
+        monkeypatch.setenv("HTTP_PROXY", f"http://127.0.0.1:{proxy.getsockname()[1]}")
+        with (
+            run_cluster() as cluster,
+            run_issuer(cluster, monkeypatch, authority),
+            create_job_client(cluster) as client,
+        ):
+            client.sign_request(create_request(), TIMEOUT_SECONDS)

@@ -6,6 +6,7 @@ import json
 import os
 import ssl
 import time
+from contextlib import suppress
 from dataclasses import dataclass, replace
 
 import httpx
@@ -14,6 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from ._errors import ClientTimeoutError, FrostproofError, IdTokenError
 from ._proxies import find_proxy
 from ._requests import Authorization, SignRequest
+from ._threads import detach_thread, start_thread
 
 _URL_VARIABLE = "ACTIONS_ID_TOKEN_REQUEST_URL"
 _TOKEN_VARIABLE = "ACTIONS_ID_TOKEN_REQUEST_TOKEN"
@@ -41,6 +43,8 @@ class JobIdentity:
         self._request_url = httpx.URL(request_url).copy_add_param("audience", audience)
         self._request_token = request_token
         self._current: _CurrentToken | None = None
+        # No renewal starts in the background before this monotonic time.
+        self._retry_at = 0.0
 
     def authorize_request(self, request: SignRequest) -> SignRequest:
         """Add this job's authorization, unless the caller has signed one."""
@@ -57,23 +61,33 @@ class JobIdentity:
         self._current = None
 
     def fetch_bearer(self, deadline: float) -> str:
-        """Return the bearer value. A failed renewal is ignored while the token is usable."""
+        """Return the bearer value. While the token is usable, no call waits for its renewal."""
         while True:
             token, now = self._current, time.monotonic()
             if token is not None and now < token.usable_until:
-                if now < token.renew_at:
-                    return token.bearer
-                # Postponed first, so that concurrent calls start no further renewals.
-                self._current = replace(token, renew_at=now + _RETRY_INTERVAL_SECONDS)
+                if now >= max(token.renew_at, self._retry_at):
+                    self._start_renewal(now + _REQUEST_TIMEOUT_SECONDS)
+                return token.bearer
             try:
                 return self._renew_token(deadline).bearer
             except FrostproofError as error:
-                if token is not None and time.monotonic() < token.usable_until:
-                    return token.bearer
                 is_last = time.monotonic() + _RETRY_INTERVAL_SECONDS >= deadline
                 if is_last or isinstance(error, IdTokenError):
                     raise
             time.sleep(_RETRY_INTERVAL_SECONDS)
+
+    def _start_renewal(self, deadline: float) -> None:
+        def renew_token() -> None:
+            # Once the token is unusable, a call repeats the request and gets its error.
+            with suppress(FrostproofError):
+                self._renew_token(deadline)
+            self._retry_at = time.monotonic() + _RETRY_INTERVAL_SECONDS
+
+        # A time, since a flag would stay set in a forked child, which lacks the thread.
+        self._retry_at = deadline + _RETRY_INTERVAL_SECONDS
+        # If no thread can start, a later call tries again.
+        with suppress(RuntimeError):
+            detach_thread(start_thread(renew_token))
 
     def _renew_token(self, deadline: float) -> _CurrentToken:
         requested_at, url = time.monotonic(), self._request_url
