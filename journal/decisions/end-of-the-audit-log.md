@@ -24,7 +24,7 @@ The first plan was that gap alone. Every later search would then have failed, al
 ## What remains
 
 If the head file goes back with the log, the disk equals that of a signer that wrote less, and no local rule can tell them apart. That is a whole `data_dir` that goes back, a disk that loses a synced write in a power loss within about 30 s, or someone who rewrites both files.
-`--expect-hash` covers those, up to the last hash that the operator kept.
+`--expect-hash` covers those, up to the last hash that the operator kept. The last option above could fix it, so it is the known issue K59.
 
 ## Cost
 

@@ -70,7 +70,43 @@ async fn delayed_cancellation_neither_refuses_nor_returns_a_later_request_with_t
     assert!(cluster.reader.is_pending(&id.parse().unwrap()));
 }
 
+/// Signs and deletes the request `id`, and submits its key again, while `call` waits at `follower`.
 /// The call's read barrier stands in for a pause of its gateway.
+async fn reuse_key_during_call(
+    cluster: &Cluster,
+    leader: &Gateway,
+    follower: &Gateway,
+    id: &str,
+    call: impl Future<Output = Reply>,
+) -> Reply {
+    let barrier_guard = follower.replica.barrier_lock.lock().await;
+    let mut barrier_counts = follower.replica.started_barrier_count.subscribe();
+    let reuse_key = async {
+        barrier_counts.changed().await.unwrap();
+        cluster.sign_request(id);
+        cluster.commit_command(Command::PruneExpired {
+            end_sequence: u64::MAX,
+            policy_revision: 0,
+        });
+        assert_eq!(submit_request(&leader.client, "key").await.1, id);
+        drop(barrier_guard);
+    };
+    tokio::join!(call, reuse_key).0
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a delayed call cancels a later request")]
+async fn known_issue_k17_cancellation_that_is_read_late_refuses_a_later_request_with_the_same_id() {
+    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let (path, id) = submit_request(&leader.client, "key").await;
+    let call = follower.client.post(&path, "");
+    reuse_key_during_call(&cluster, &leader, &follower, &id, call).await;
+    assert!(
+        cluster.reader.is_pending(&id.parse().unwrap()),
+        "known issue: a delayed call cancels a later request"
+    );
+}
+
 #[tokio::test]
 async fn cancellation_that_is_read_late_spares_a_later_request_with_the_same_id() {
     let (cluster, leader, follower) = Cluster::start(Default::default()).await;
@@ -88,19 +124,8 @@ async fn cancellation_that_is_read_late_spares_a_later_request_with_the_same_id(
     while get_unix_ms() <= first_unix_ms {
         tokio::task::yield_now().await;
     }
-    let barrier_guard = follower.replica.barrier_lock.lock().await;
-    let mut barrier_counts = follower.replica.started_barrier_count.subscribe();
-    let reuse_key = async {
-        barrier_counts.changed().await.unwrap();
-        cluster.sign_request(&id);
-        cluster.commit_command(Command::PruneExpired {
-            end_sequence: u64::MAX,
-            policy_revision: 0,
-        });
-        assert_eq!(submit_request(&leader.client, "key").await.1, id);
-        drop(barrier_guard);
-    };
-    let (reply, ()) = tokio::join!(cancel_request(first_unix_ms), reuse_key);
+    let call = cancel_request(first_unix_ms);
+    let reply = reuse_key_during_call(&cluster, &leader, &follower, &id, call).await;
     assert!(cluster.reader.is_pending(&id.parse().unwrap()));
     reply.expect_problem(404, "request_not_found");
     (cancel_request(get_acceptance_unix_ms()).await).expect_problem(409, "cancelled");

@@ -167,19 +167,20 @@ impl From<Filter> for audit::Filter {
 
 fn verify_log(log: &LogOptions, expected_hash: Option<Hash>) -> Result<()> {
     // Each loss that the signer has recorded starts a segment.
-    let (mut previous_hash, mut loss_count, mut accepted_loss_count) = (None, 0, None);
+    let mut previous_hash = audit::INITIAL_HASH;
+    let (mut loss_count, mut accepted_loss_count) = (0, None);
     let summary = read_log(&log.data_dir.join(AUDIT_DIRECTORY), |entry| {
         if let Event::Segment {
             surviving_hash: Some(hash),
             ..
         } = entry.record.event
         {
-            loss_count += usize::from(previous_hash == Some(hash));
+            loss_count += usize::from(previous_hash == hash);
         }
         if Some(entry.hash) == expected_hash {
             accepted_loss_count = Some(loss_count);
         }
-        previous_hash = Some(entry.hash);
+        previous_hash = entry.hash;
     })?;
     if let Some(hash) = expected_hash {
         ensure!(

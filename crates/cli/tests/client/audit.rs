@@ -204,4 +204,14 @@ fn verify_fails_after_a_lost_end_until_a_later_hash_accepts_it() {
     )
     .unwrap();
     assert_contains(&output, "note: records are missing after");
+
+    harness.supervisor.kill_node("signer-0").unwrap();
+    fs::remove_dir_all(&directory).unwrap();
+    harness.supervisor.restart_node("signer-0").unwrap();
+    wait_until(|| run_audit(&data_dir, "search").is_ok());
+    let error = run_audit(&data_dir, "verify").unwrap_err();
+    assert_contains(&error, "records are missing from the start of");
+    let (_, advice) = error.split_once("--expect-hash ").unwrap();
+    let arguments = format!("verify --expect-hash {}", &advice[..64]);
+    run_audit(&data_dir, &arguments).unwrap();
 }

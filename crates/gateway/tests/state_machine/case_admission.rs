@@ -211,6 +211,29 @@ fn absent_member_keeps_no_returned_bundle_out_of_the_store() {
     }
 }
 
+/// `frostproof-check` reports a bundle as `unchecked` if its extract lacks that enrollment.
+#[test]
+#[should_panic(expected = "known issue: a returned bundle lacks the enrollment of its accused")]
+fn known_issue_k58_returned_bundle_is_served_without_the_enrollment_of_its_accused() {
+    let mut harness = Harness::new();
+    remove_enrollments(&mut harness, 0..1);
+    return_bundle(&mut harness);
+    assert_eq!(get_exclusion_count(&harness), 1);
+    let group = harness.manifest.get_group("group-0").unwrap();
+    let has_enrollment = |member_index: usize| {
+        let key = &group.descriptor.members[member_index].operator_key;
+        (harness.reader)
+            .find_enrollment(&harness.manifest, key, &group.descriptor_hash)
+            .unwrap()
+            .is_some()
+    };
+    assert!(has_enrollment(1));
+    assert!(
+        has_enrollment(0),
+        "known issue: a returned bundle lacks the enrollment of its accused"
+    );
+}
+
 #[test]
 fn coordinator_learns_of_the_unenrolled_members_once_for_each_link_and_change() {
     let mut harness = create_harness_with_one_coordinator();

@@ -13,6 +13,8 @@ use frostproof_protocol::{Canonical, Hash};
 use frostproof_provision::SectorFile;
 use serde::Serialize;
 
+use super::segment::INITIAL_HASH;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LogHead {
     pub segment_index: u64,
@@ -28,9 +30,9 @@ impl Canonical for LogHead {
 /// Records that were durable, and are no longer in the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct LostEnd {
-    /// The segment that they followed.
+    /// The segment that they followed, or the log's directory if none remains.
     pub path: PathBuf,
-    /// Of the last record that remains before them.
+    /// Of the last record that remains before them, or else [`INITIAL_HASH`].
     pub surviving_hash: Hash,
     /// Of the last of them.
     pub lost_hash: Hash,
@@ -38,6 +40,14 @@ pub struct LostEnd {
 
 impl std::fmt::Display for LostEnd {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        if self.surviving_hash == INITIAL_HASH {
+            return write!(
+                formatter,
+                "records are missing from the start of {}: all up to hash {}",
+                self.path.display(),
+                self.lost_hash
+            );
+        }
         write!(
             formatter,
             "records are missing after {}: it ends at hash {}, but the signer had written up to hash {}",

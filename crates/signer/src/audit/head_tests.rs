@@ -113,6 +113,42 @@ fn deleted_directory_is_not_taken_for_a_new_log() {
     let summary = read_log(&directory, drop).unwrap();
     assert_eq!(summary.continues_from, Some(head.hash));
     assert!(!has_history(&directory));
+    append_record(&directory, 1, true);
+    assert_lost_hashes(&directory, &[head.hash]);
+}
+
+#[test]
+fn removal_of_the_oldest_segments_is_no_loss() {
+    let (_data_dir, directory) = create_log();
+    fs::remove_file(get_segment_path(&directory, 3)).unwrap();
+    append_record(&directory, 4, false);
+    // The second removal leaves only the segment that records the lost end of segment 2.
+    for (index, expected_loss_count) in [(1, 1), (2, 0)] {
+        fs::remove_file(get_archive_path(&directory, index)).unwrap();
+        let summary = read_log(&directory, drop).unwrap();
+        assert!(summary.continues_from.is_some());
+        assert_eq!(summary.lost_ends.len(), expected_loss_count);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a rolled-back data_dir shows no loss")]
+fn known_issue_k59_log_that_is_rolled_back_with_its_head_file_verifies() {
+    let (data_dir, directory) = create_log();
+    let paths = [
+        get_segment_path(&directory, 3),
+        data_dir.path().join("audit.head"),
+    ];
+    let earlier_files = paths.map(|path| (fs::read(&path).unwrap(), path));
+    append_record(&directory, 4, false);
+    for (bytes, path) in earlier_files {
+        fs::write(path, bytes).unwrap();
+    }
+    append_record(&directory, 5, false);
+    assert!(
+        !read_log(&directory, drop).unwrap().lost_ends.is_empty(),
+        "known issue: a rolled-back data_dir shows no loss"
+    );
 }
 
 /// A crash, a power loss or an earlier release leaves the head file behind the log.

@@ -28,7 +28,7 @@ pub(crate) use reader::read_last_headers;
 pub use reader::{AuditError, Entry, LogSummary, TornTail, read_log};
 pub use record::{AUDIT_LOG_VERSION, Event, JobSummary, Record, StatementSummary};
 pub use search::{Filter, SearchResult, search_log};
-pub use segment::open_segment_file;
+pub use segment::{INITIAL_HASH, open_segment_file};
 pub(crate) use writer::LogWriter;
 
 /// The log's directory within `data_dir`.

@@ -110,6 +110,16 @@ impl SegmentSummary {
         }
     }
 
+    /// This segment is the first one in `directory`. Returns the loss of all earlier records, if the
+    /// signer has recorded that. Any other `surviving_hash` is of a segment that was moved away.
+    pub fn find_lost_start(&self, directory: &Path) -> Option<LostEnd> {
+        (self.surviving_hash == Some(INITIAL_HASH)).then(|| LostEnd {
+            path: directory.to_owned(),
+            surviving_hash: INITIAL_HASH,
+            lost_hash: self.previous_hash,
+        })
+    }
+
     /// This segment is the last one, and has `index`.
     pub fn find_lost_end(&self, index: u64, recorded_head: Option<LogHead>) -> Option<LostEnd> {
         let head = recorded_head.filter(|head| head.is_after(index, self.record_count))?;
@@ -145,6 +155,7 @@ pub fn read_log(directory: &Path, mut visit: impl FnMut(Entry)) -> Result<LogSum
             (summary.lost_ends).extend(predecessor.check_successor(&segment)?);
         } else if segment.previous_hash != INITIAL_HASH {
             summary.continues_from = Some(segment.previous_hash);
+            summary.lost_ends.extend(segment.find_lost_start(directory));
         }
         summary.segment_count += 1;
         summary.record_count += segment.record_count;

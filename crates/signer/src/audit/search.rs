@@ -192,6 +192,8 @@ pub fn search_log(
         result.torn_tails.splice(..0, segment.torn_tail.take());
         successor = Some(segment);
     }
+    let lost_start = (successor.as_ref()).and_then(|first| first.find_lost_start(directory));
+    result.lost_ends.splice(..0, lost_start);
     result.continues_from =
         (successor.map(|first| first.previous_hash)).filter(|hash| *hash != INITIAL_HASH);
     Ok(result)

@@ -16,7 +16,7 @@ use super::{Record, segment_file::DIRECT_BLOCK_BYTES};
 /// Preallocated space holds white space, so that JSON tools can read a segment as it is.
 pub(super) const PADDING: u8 = b' ';
 /// The `previous_hash` of the first segment.
-pub(super) const INITIAL_HASH: Hash = Hash([0; 32]);
+pub const INITIAL_HASH: Hash = Hash([0; 32]);
 const LINE_PREFIX: &str = r#"{"hash":""#;
 const RECORD_PREFIX: &str = r#"","record":"#;
 const SYNCED_COUNT_PREFIX: &str = r#","synced_line_count":"#;
