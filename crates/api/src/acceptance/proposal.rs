@@ -226,9 +226,11 @@ impl Proposal {
             };
             let is_stored =
                 is_large_payload && matches!(reader.get_request_summary(&id), Ok(Some(_)));
+            // An earlier command stores the job for this one only if both have the same conditions.
             let job = job.filter(|job| {
+                let job_with_conditions = (job.clone(), expiry, token.token_hash);
                 !is_stored
-                    && last_job.replace(job.clone()).as_ref() != Some(job)
+                    && last_job.replace(job_with_conditions.clone()) != Some(job_with_conditions)
                     && !reader.has_job(job)
             });
             ProposedRequest {

@@ -1,9 +1,12 @@
 use frostproof_evidence::fixture::{Fixture, derive_node_key};
 use frostproof_flow::WINDOW_BYTES;
-use frostproof_protocol::{Format, Manifest, Priority, RequesterEntry, Statement, get_public_key};
+use frostproof_protocol::{
+    Format, Hash, Manifest, Priority, RequesterEntry, Statement, get_public_key, wire::JobToken,
+};
 use frostproof_replication::AppliedPosition;
 use frostproof_store::{
-    Command, MemoryBackend, Outage, OutageKind, RefusalCode, RequestResult, Store,
+    Command, CommandExpiry, JobRecord, MemoryBackend, Outage, OutageKind, RefusalCode,
+    RequestResult, Store,
 };
 
 use super::*;
@@ -76,6 +79,23 @@ impl Harness {
         key: impl ToString,
         payload_bytes: usize,
     ) {
+        let submission = self.create_submission(group_index, key, payload_bytes);
+        self.acceptor.handle_submission(
+            self.answers.len(),
+            call_size,
+            ADMISSION_DEADLINE,
+            submission,
+        );
+        self.answers.push(None);
+        self.collect_outputs();
+    }
+
+    fn create_submission(
+        &self,
+        group_index: usize,
+        key: impl ToString,
+        payload_bytes: usize,
+    ) -> Submission {
         let request = NewRequest {
             group: format!("group-{group_index}"),
             idempotency_key: Some(key.to_string()),
@@ -89,7 +109,7 @@ impl Harness {
         };
         let reader = self.store.get_reader();
         let token = &reader.list_tokens()[self.token_index];
-        let submission = Submission::new(
+        Submission::new(
             vec![Ok(request)],
             (token, None),
             &self.manifest,
@@ -97,15 +117,7 @@ impl Harness {
             &self.authorizer,
             0,
             &mut rand::rng(),
-        );
-        self.acceptor.handle_submission(
-            self.answers.len(),
-            call_size,
-            ADMISSION_DEADLINE,
-            submission,
-        );
-        self.answers.push(None);
-        self.collect_outputs();
+        )
     }
 
     fn apply_commands(&mut self, commands: Vec<Command>) -> Vec<Response> {
@@ -518,4 +530,50 @@ fn known_issue_k40_repeated_key_waits_for_all_repetitions_of_another_token() {
         harness.list_unanswered_calls().len() > REPETITION_COUNT / 2,
         "known issue: a look-up waits for all those of another token"
     );
+}
+
+#[test]
+fn job_is_stored_although_its_first_command_has_no_effect() {
+    let key = get_public_key(&derive_node_key("job"));
+    let token = JobToken {
+        job_key: key,
+        publisher_key: key,
+        token: String::new(),
+    };
+    let job = Arc::new(JobRecord {
+        token,
+        end_unix_ms: 1000,
+        lifetime_ms: 1000,
+    });
+    for first_response in [Response::Unchanged, Response::Unauthorized] {
+        let mut harness = Harness::new(AdmissionLimits::default());
+        let mut requests = [0, 1, 2].map(|key| {
+            let mut submission = harness.create_submission(0, key, 1);
+            let mut request = submission.requests.remove(0).unwrap().request.unwrap();
+            request.job = Some(job.clone());
+            request
+        });
+        if first_response == Response::Unchanged {
+            requests[0].expiry = Some(CommandExpiry {
+                sequence: 0,
+                running_ms: Some(0),
+            });
+        } else {
+            Arc::make_mut(&mut requests[0].token).token_hash = Hash([0; 32]);
+        }
+        let (mut queue, reader) = (proposal::ProposalQueue::new(), harness.store.get_reader());
+        for request in requests {
+            queue.push_request(proposal::ProposalLane::SmallCall, request);
+        }
+        let proposal =
+            (queue.poll_proposal().unwrap()).authorize_requests(&harness.authorizer, &reader);
+        let commands = Vec::from_iter(proposal.create_commands());
+        let sizes = Vec::from_iter(commands.iter().map(|command| command.encode().len()));
+        assert_eq!(
+            harness.apply_commands(commands),
+            [first_response, Response::Applied, Response::Applied]
+        );
+        assert!(reader.has_job(&job));
+        assert!(sizes[2] < sizes[1], "the third command repeats the job");
+    }
 }
