@@ -28,13 +28,18 @@ impl StoreReader {
 
     /// Returns the segment's number if `error` is the loss of one that no gateway has, and otherwise `error`.
     pub(crate) fn require_lost_segment(&self, error: io::Error) -> io::Result<u64> {
-        let lost = &self.repairs.lock_state().lost_segments;
         (error
             .get_ref()
             .and_then(|cause| cause.downcast_ref::<SegmentError>()))
         .filter(|cause| cause.is_loss())
         .map(SegmentError::get_number)
-        .filter(|number| lost.is_only_gateway || lost.numbers.contains(number))
+        .filter(|number| self.has_no_peer_copy(*number))
         .ok_or(error)
+    }
+
+    /// Returns whether no peer can supply the data of a segment that this gateway has lost.
+    pub(crate) fn has_no_peer_copy(&self, number: u64) -> bool {
+        let lost = &self.repairs.lock_state().lost_segments;
+        lost.is_only_gateway || lost.numbers.contains(&number)
     }
 }

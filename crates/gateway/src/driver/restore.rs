@@ -102,17 +102,7 @@ pub async fn restore_source(
         // Verifies the checksum of each record, and the totals.
         store.create_snapshot()?.write_to(&mut io::sink())?;
         let losses = (store.verify_segments()).context("cannot verify its segments")?;
-        if let Some(error) = losses.first() {
-            let summary = format!(
-                "{} segments are lost, and the first is this: {error}",
-                losses.len()
-            );
-            ensure!(
-                accepts_data_loss,
-                "use another gateway's directory or a backup, or pass --accept-data-loss: {summary}"
-            );
-            frostproof_node::eprintln!("Continuing although {summary}");
-        }
+        check_losses(&losses, accepts_data_loss)?;
         store
     } else {
         let mut store = Store::open_with_archive(&state_directory, archive)?;
@@ -134,7 +124,11 @@ pub async fn restore_source(
         data_dir: replica_config.data_dir,
         ..build_replica_config(config, &manifest, list_peers(&manifest), node_key.clone())?
     };
-    if let Err(error) = SegmentMaintenance::new(&store).copy_missing_objects() {
+    // Only the copy reads the objects, and so finds the damaged ones.
+    let mut losses = Vec::new();
+    let copy_result = SegmentMaintenance::new(&store).copy_missing_objects(&mut losses);
+    check_losses(&losses, accepts_data_loss)?;
+    if let Err(error) = copy_result {
         frostproof_node::eprintln!(
             "The new cluster still needs objects of the old one, and will try again to copy them: {error}"
         );
@@ -188,6 +182,22 @@ pub async fn restore_source(
     }
     install_restored_directories(staging, data_dir)?;
     Ok((admin_token, summary))
+}
+
+/// `losses` has the cause for each lost segment.
+fn check_losses(losses: &[io::Error], accepts_data_loss: bool) -> anyhow::Result<()> {
+    if let Some(error) = losses.first() {
+        let summary = format!(
+            "{} segments are lost, and the first is this: {error}",
+            losses.len()
+        );
+        ensure!(
+            accepts_data_loss,
+            "use another gateway's directory or a backup, or pass --accept-data-loss: {summary}"
+        );
+        frostproof_node::eprintln!("Continuing although {summary}");
+    }
+    Ok(())
 }
 
 fn install_restored_directories(staging: StagingDirectory, data_dir: &Path) -> anyhow::Result<()> {

@@ -85,6 +85,31 @@ impl Archive {
         !std::mem::take(&mut *self.lock_previous_stores()).is_empty()
     }
 
+    /// Fails unless each previous store proves that it has no object of `record`, not even a damaged one.
+    pub(super) fn check_absence_in_previous_stores(
+        &self,
+        record: &SegmentRecord,
+    ) -> io::Result<()> {
+        let previous_stores = self.lock_previous_stores().clone();
+        previous_stores.iter().try_for_each(|store| {
+            store.run_query(|client| {
+                let prefixes = list_prefixes(client)?;
+                if prefixes.is_empty() {
+                    return Err(io::Error::other("it is empty, so it may be unmounted"));
+                }
+                for prefix in prefixes {
+                    let path = build_object_path(prefix, record.get_name().into());
+                    if client.check_presence(path.clone())?.is_some() {
+                        return Err(io::Error::other(format!(
+                            "it has {path}, of which some requests may be intact"
+                        )));
+                    }
+                }
+                Ok(())
+            })
+        })
+    }
+
     pub(super) fn get_owner(&self) -> Option<u128> {
         self.owner.get().copied()
     }
@@ -177,12 +202,8 @@ impl Archive {
                     .map(|prefix| read_below(client, prefix)),
             )
         };
-        let search_previous_store = |store: Arc<PreviousStore>| {
-            let client = (store.client.as_ref()).map_err(|cause| io::Error::other(cause.clone()));
-            (client.and_then(|client| search_store(client, None))).map_err(|error| {
-                io::Error::new(error.kind(), format!("{}: {error}", store.description))
-            })
-        };
+        let search_previous_store =
+            |store: Arc<PreviousStore>| store.run_query(|client| search_store(client, None));
         let previous_stores = self.lock_previous_stores().clone();
         select_first_copy(
             std::iter::once(own_result)
@@ -199,6 +220,15 @@ impl Archive {
 
     fn lock_previous_stores(&self) -> MutexGuard<'_, Vec<Arc<PreviousStore>>> {
         self.previous_stores.lock().expect("lock is not poisoned")
+    }
+}
+
+impl PreviousStore {
+    /// Starts each error with `description`.
+    fn run_query<T>(&self, query: impl FnOnce(&ObjectClient) -> io::Result<T>) -> io::Result<T> {
+        let client = (self.client.as_ref()).map_err(|cause| io::Error::other(cause.clone()));
+        (client.and_then(query))
+            .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", self.description)))
     }
 }
 

@@ -24,7 +24,7 @@ const MAX_ARCHIVED_PER_PASS: usize = 64;
 pub struct SegmentMaintenance {
     pub(super) backend: Arc<DiskBackend>,
     pub(super) segments: Arc<SegmentStore>,
-    reader: StoreReader,
+    pub(super) reader: StoreReader,
 }
 
 #[derive(Debug)]

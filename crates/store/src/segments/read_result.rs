@@ -104,6 +104,6 @@ pub(crate) fn select_losses<T>(failures: Vec<(T, io::Error)>) -> io::Result<Vec<
     failures.into_iter().map(select_loss).collect()
 }
 
-fn is_loss(error: &io::Error) -> bool {
+pub(super) fn is_loss(error: &io::Error) -> bool {
     (error.get_ref().and_then(|cause| cause.downcast_ref())).is_some_and(SegmentError::is_loss)
 }

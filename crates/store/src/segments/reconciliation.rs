@@ -17,6 +17,7 @@ use super::{
     archive::{ObjectName, build_object_path},
     check_failures,
     directory::{FileKind, remove_existing_file},
+    read_result::is_loss,
     run_in_parallel,
     tables::scan_segment_records,
 };
@@ -27,12 +28,15 @@ const MAX_TASKS_PER_PASS: usize = 64;
 /// A store returns up to this many names for one call, and may charge for each call.
 const LISTING_PAGE_OBJECT_COUNT: usize = 1000;
 const LISTING_INTERVAL_PER_PAGE: Duration = Duration::from_secs(60);
+const ABSENCE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Blocks in every method.
 pub struct ArchiveReconciler {
     maintenance: SegmentMaintenance,
     /// `None` before the first listing.
     next_listing_at: Option<Instant>,
+    /// When the previous stores may be asked again for the objects of lost segments.
+    next_absence_check_at: Option<Instant>,
     /// One that has failed goes to the back.
     tasks: VecDeque<Task>,
     /// Of segments that were not deleted at the last listing. Another gateway may be writing one.
@@ -49,8 +53,8 @@ pub struct ReconciliationReport {
     pub completed_count: usize,
     /// Of a deletion or a copy. A later pass tries again.
     pub error: Option<io::Error>,
-    /// Whether the configured store now has each object. Only one report says so, and only if there
-    /// was a previous store.
+    /// Whether the configured store now has each object that a previous store has. Only one report says
+    /// so, and only if there was a previous store.
     pub has_left_previous_stores: bool,
 }
 
@@ -67,6 +71,7 @@ impl SegmentMaintenance {
         self.segments.archive.as_ref().map(|_| ArchiveReconciler {
             maintenance: self.clone(),
             next_listing_at: None,
+            next_absence_check_at: None,
             tasks: VecDeque::new(),
             staged_files: Vec::new(),
             logged_copy_count: None,
@@ -76,8 +81,9 @@ impl SegmentMaintenance {
     }
 
     /// For a restored cluster, whose original may delete its objects at any time. Tries each segment that
-    /// is not local once.
-    pub fn copy_missing_objects(&self) -> io::Result<()> {
+    /// is not local once. Adds to `losses` the cause for each that has no intact copy, and fails for any
+    /// other that it cannot copy.
+    pub fn copy_missing_objects(&self, losses: &mut Vec<io::Error>) -> io::Result<()> {
         let Some(archive) = &self.segments.archive else {
             return Ok(());
         };
@@ -86,9 +92,12 @@ impl SegmentMaintenance {
             let stored_names = archive.list_objects(owner)?;
             names.retain(|name| !stored_names.contains(name));
         }
-        check_failures(run_in_parallel(&names, |name| {
-            self.copy_object(archive, name.number)
-        }))
+        let mut failures = run_in_parallel(&names, |name| {
+            self.copy_object(archive, name.number).into_result()
+        });
+        losses
+            .extend((failures.extract_if(.., |(_, error)| is_loss(error))).map(|(_, error)| error));
+        check_failures(failures)
     }
 
     pub fn count_archived_segments(&self) -> io::Result<usize> {
@@ -112,27 +121,24 @@ impl SegmentMaintenance {
     }
 
     /// A segment without any intact copy is noted as damaged, for which the peers are asked.
-    fn copy_object(&self, archive: &Archive, number: u64) -> io::Result<()> {
-        let Some(record) = self.read_record(number)? else {
-            return Ok(());
+    fn copy_object(&self, archive: &Archive, number: u64) -> SegmentRead<()> {
+        let store_object = |record: SegmentRecord| {
+            let load_file = || {
+                (archive.find_intact_object(&record))
+                    .and_then(super::require_object)
+                    .map_err(|cause| self.segments.create_error(&record, Source::Archive, cause))
+            };
+            archive.store_object(&record, load_file)?;
+            self.segments.forget_object_table(&record);
+            Ok(())
         };
-        let load_file = || {
-            (archive.find_intact_object(&record))
-                .and_then(super::require_object)
-                .map_err(|cause| self.segments.create_error(&record, Source::Archive, cause))
-        };
-        match SegmentRead::from_result(archive.store_object(&record, load_file)) {
-            SegmentRead::Found(()) => {
-                self.segments.forget_object_table(&record);
-                Ok(())
-            }
-            SegmentRead::Lost(error) => {
-                tracing::error!(%error, "cannot find a copy of an archived segment");
-                Ok(())
-            }
-            SegmentRead::Unavailable(error) => Err(io::Error::other(format!(
+        let result =
+            (self.read_record(number)).and_then(|record| record.map_or(Ok(()), store_object));
+        match SegmentRead::from_result(result) {
+            SegmentRead::Unavailable(error) => SegmentRead::Unavailable(io::Error::other(format!(
                 "cannot copy segment {number} to this cluster's prefix: {error}"
             ))),
+            read => read,
         }
     }
 
@@ -169,14 +175,38 @@ impl ArchiveReconciler {
         );
         listing_result?;
 
-        // A previous store that lacks an object may only be unmounted.
         let has_all_copies = self.next_listing_at.is_some()
-            && maintenance.segments.lock_damaged_files().is_empty()
-            && !(self.tasks.iter()).any(|task| matches!(task, Task::CopyObject(_)));
+            && !(self.tasks.iter()).any(|task| matches!(task, Task::CopyObject(_)))
+            && !self.needs_previous_stores_for_damage(archive, now);
         Ok(ReconciliationReport {
             completed_count: task_count - failed_indexes.len(),
             error,
             has_left_previous_stores: has_all_copies && archive.remove_previous_stores(),
+        })
+    }
+
+    /// Returns whether a previous store may have data of a segment that is noted as damaged.
+    fn needs_previous_stores_for_damage(&mut self, archive: &Archive, now: Instant) -> bool {
+        let maintenance = &self.maintenance;
+        let damaged_files = maintenance.segments.lock_damaged_files().clone();
+        let numbers = Vec::from_iter(damaged_files.iter().map(|(number, _)| *number).dedup());
+        if numbers.is_empty() {
+            return false;
+        }
+        if self.next_absence_check_at.is_some_and(|time| now < time)
+            || !(numbers.iter()).all(|number| maintenance.reader.has_no_peer_copy(*number))
+        {
+            return true;
+        }
+        self.next_absence_check_at = Some(now + ABSENCE_CHECK_INTERVAL);
+        numbers.into_iter().any(|number| {
+            let check_absence = |record| archive.check_absence_in_previous_stores(&record);
+            (maintenance.read_record(number))
+                .and_then(|record| record.map_or(Ok(()), check_absence))
+                .inspect_err(|error| {
+                    tracing::warn!(number, %error, "keeping a previous object store for a lost segment");
+                })
+                .is_err()
         })
     }
 
@@ -260,7 +290,13 @@ impl ArchiveReconciler {
 
     fn run_task(&self, archive: &Archive, task: &Task) -> io::Result<()> {
         match task {
-            Task::CopyObject(number) => self.maintenance.copy_object(archive, *number),
+            Task::CopyObject(number) => match self.maintenance.copy_object(archive, *number) {
+                SegmentRead::Lost(error) => {
+                    tracing::error!(%error, "cannot find a copy of an archived segment");
+                    Ok(())
+                }
+                read => read.into_result(),
+            },
             Task::DeleteObject(name) if !self.maintenance.is_deleted(name)? => Ok(()),
             Task::DeleteObject(name) => archive.delete_object(*name).map_err(|error| {
                 io::Error::other(format!("cannot delete segment {}: {error}", name.number))

@@ -137,7 +137,7 @@ fn restored_cluster_survives_the_retention_of_its_original() {
     archive.set_owner(INCARNATION + 1);
     let (_restored_directory, restored) = restore_backup(&path, Some(archive)).unwrap();
     SegmentMaintenance::new(&restored)
-        .copy_missing_objects()
+        .copy_missing_objects(&mut Vec::new())
         .unwrap();
 
     workload.delete_all_requests();
@@ -204,6 +204,38 @@ fn previous_store_is_needed_until_its_objects_are_copied() {
     assert!(reconcile_store(&store).has_left_previous_stores);
     assert_eq!(objects.list_paths(), previous.list_paths());
     workload.compare_with(&store).unwrap();
+}
+
+#[test]
+fn previous_store_is_left_once_it_proves_the_absence_of_a_lost_segment() {
+    let workload = Workload::with_segments(70);
+    let [previous, objects, copy] = [(); 3].map(|()| FaultyStore::default());
+    let (directory, store) = workload.create_store(previous.create_archive());
+    run_maintenance(&store);
+    drop(store);
+    let archive = objects.create_archive().unwrap();
+    archive.add_previous_store(
+        "the previous".into(),
+        Ok(previous.create_archive().unwrap()),
+    );
+    let mut store = Store::open_with_archive(directory.path(), Some(archive)).unwrap();
+    let lost_keys = [list_records(&mut store)[0].build_data_key()];
+    store.get_reader().set_lost_segments(&lost_keys, false);
+
+    // The other blocks of a damaged object are still read.
+    let paths = previous.list_paths();
+    block_on(previous.put(&paths[0], "damaged".into())).unwrap();
+    assert!(!reconcile_store(&store).has_left_previous_stores);
+
+    // An empty store may be a mount point without its file system.
+    block_on(previous.delete(&paths[0])).unwrap();
+    copy_objects(&previous, &copy);
+    block_on(previous.delete(&paths[1])).unwrap();
+    assert!(!reconcile_store(&store).has_left_previous_stores);
+
+    copy_objects(&copy, &previous);
+    assert!(reconcile_store(&store).has_left_previous_stores);
+    assert_eq!(objects.list_paths(), paths[1..]);
 }
 
 #[test]

@@ -10,7 +10,9 @@ use std::{
 use anyhow::{Result, ensure};
 use frostproof::cluster::{ProcessGroup, reserve_ports};
 use frostproof_client::SignRequest;
-use frostproof_gateway::{BackupOptions, repair_segments, restore_backup, write_backup_with};
+use frostproof_gateway::{
+    BackupOptions, repair_segments, restore_backup, restore_source, write_backup_with,
+};
 use frostproof_lab::{
     harness::{WAIT_TIMEOUT, wait_until},
     http::create_client_builder,
@@ -414,9 +416,29 @@ async fn restore_from_a_directory_reads_the_store_that_its_source_used() -> Resu
     fs::rename(data_dir, &source)?;
     fs::create_dir(data_dir)?;
     write_archive_settings(&cluster, GATEWAYS[0], Some(&new_settings))?;
-    restore_backup(&load_config(&cluster, GATEWAYS[0]), &source).await?;
+    let config = load_config(&cluster, GATEWAYS[0]);
+    restore_backup(&config, &source).await?;
     let objects = LocalFileSystem::new_with_prefix(&new_store)?;
     assert_eq!(objects.list(None).try_collect::<Vec<_>>().await?.len(), 1);
+
+    // A damaged object is a loss, like a missing one.
+    for store in [&old_store, &new_store] {
+        let objects = LocalFileSystem::new_with_prefix(store)?;
+        for object in objects.list(None).try_collect::<Vec<_>>().await? {
+            objects.put(&object.location, "damaged".into()).await?;
+        }
+    }
+    cluster.wipe_node(GATEWAYS[0])?;
+    let Err(error) = restore_backup(&config, &source).await else {
+        anyhow::bail!("the restore has omitted a damaged object");
+    };
+    let message = format!("{error:#}");
+    ensure!(
+        message.contains("--accept-data-loss")
+            && message.contains("segment 0 in the object store is damaged"),
+        "{message}"
+    );
+    restore_source(&config, &source, true).await?;
     Ok(())
 }
 
