@@ -170,10 +170,12 @@ fn objects_below_another_prefix_are_read_and_copied() {
     workload.compare_with(&store).unwrap();
 }
 
-#[test]
-fn previous_store_is_needed_until_its_objects_are_copied() {
-    let workload = Workload::with_segments(70);
-    let [previous, objects] = [(); 2].map(|()| FaultyStore::default());
+/// Archives the segments of `workload` in `previous`, and opens the store again with `objects`.
+fn change_object_store(
+    workload: &Workload,
+    previous: &FaultyStore,
+    objects: &FaultyStore,
+) -> (tempfile::TempDir, Store) {
     let (directory, store) = workload.create_store(previous.create_archive());
     run_maintenance(&store);
     drop(store);
@@ -182,7 +184,15 @@ fn previous_store_is_needed_until_its_objects_are_copied() {
         "the previous".into(),
         Ok(previous.create_archive().unwrap()),
     );
-    let mut store = Store::open_with_archive(directory.path(), Some(archive)).unwrap();
+    let store = Store::open_with_archive(directory.path(), Some(archive)).unwrap();
+    (directory, store)
+}
+
+#[test]
+fn previous_store_is_needed_until_its_objects_are_copied() {
+    let workload = Workload::with_segments(70);
+    let [previous, objects] = [(); 2].map(|()| FaultyStore::default());
+    let (_directory, mut store) = change_object_store(&workload, &previous, &objects);
     let key = list_records(&mut store)[0].build_data_key();
     assert!(Scrubber::new(&store).read_value(&key).unwrap().is_some());
 
@@ -210,15 +220,7 @@ fn previous_store_is_needed_until_its_objects_are_copied() {
 fn previous_store_is_left_once_it_proves_the_absence_of_a_lost_segment() {
     let workload = Workload::with_segments(70);
     let [previous, objects, copy] = [(); 3].map(|()| FaultyStore::default());
-    let (directory, store) = workload.create_store(previous.create_archive());
-    run_maintenance(&store);
-    drop(store);
-    let archive = objects.create_archive().unwrap();
-    archive.add_previous_store(
-        "the previous".into(),
-        Ok(previous.create_archive().unwrap()),
-    );
-    let mut store = Store::open_with_archive(directory.path(), Some(archive)).unwrap();
+    let (_directory, mut store) = change_object_store(&workload, &previous, &objects);
     let lost_keys = [list_records(&mut store)[0].build_data_key()];
     store.get_reader().set_lost_segments(&lost_keys, false);
 
