@@ -30,6 +30,8 @@ Replacing the state under a running maintenance is dangerous: a pass that had re
 Only positive answers cause that, never silence. The first version took one peer's answer, and argued that this peer has all that the gateway has acknowledged. An independent check refuted that:
 a gateway that waits in `apply` still appends, and the start discards a purged log with the state. With the third gateway down, 205 signed requests were left in one log, and the cluster stopped.
 Now the peers that confirm the deletion must be a majority without this gateway (`value_of_one_peer_is_no_majority_without_the_replica_that_asks`). So one of two gateways never replaces its own state.
+A further check showed that this is not enough: a peer that has the deletion can be cut off from the leader, and lack the later entries. So each of them must also report a log as recent as this gateway's (`peer_that_lacks_acknowledged_entries_is_no_part_of_a_majority`).
+What remains are the entries that it acknowledges between that comparison and its restart, which is one sync. Keeping the log beneath a peer's snapshot would close that, and would let the cluster sign while the third gateway is down; it is not built.
 
 ## A recent request without a peer (K18)
 

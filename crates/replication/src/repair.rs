@@ -16,7 +16,7 @@ use crate::blocking::run_blocking;
 use crate::error::CallError;
 use crate::log::{ENTRY_BATCH_BYTES, LogStore};
 use crate::peer_table::PeerTable;
-use crate::rpc::{PeerClient, Response};
+use crate::rpc::{PeerClient, Request, Response};
 use crate::snapshot_parts::read_value;
 use crate::types::{Entry, Payload};
 
@@ -103,20 +103,28 @@ pub(crate) async fn repair_from_peers(
     }
 }
 
-/// Returns once the peers that have supplied a value for `key` are a majority without this replica, or cannot be.
-pub(crate) async fn has_majority_value(peers: &PeerTable, key: Bytes) -> bool {
+/// Returns once the peers that have a value for `key`, and a log that is as recent as `log`, are a majority
+/// without this replica, or cannot be.
+pub(crate) async fn has_majority_value(log: &LogStore, peers: &PeerTable, key: Bytes) -> bool {
     let membership = peers.get_membership();
-    let find_holder = async |public_key| {
-        let value = read_peer_value(&*peers.find_client(&public_key)?, key.clone()).await;
-        value.ok()?.map(|_| public_key)
+    let probe_holder = async |public_key| {
+        let peer = peers.find_client(&public_key)?;
+        read_peer_value(&peer, key.clone()).await.ok()??;
+        match peer.call(Request::Probe).await {
+            Ok(Response::Probe(probe)) => Some((public_key, probe.last_log_id)),
+            _ => None,
+        }
     };
     let voter_keys = (membership.list_voters().peers.into_iter()).map(|voter| voter.public_key);
     let peer_keys = voter_keys.filter(|public_key| *public_key != peers.own_key);
-    let mut reads = FuturesUnordered::from_iter(peer_keys.map(find_holder));
-    let mut holder_keys = Vec::new();
-    while let Some(holder_key) = reads.next().await {
-        holder_keys.extend(holder_key);
-        if membership.has_majority(|public_key| holder_keys.contains(public_key)) {
+    let mut probes = FuturesUnordered::from_iter(peer_keys.map(probe_holder));
+    let mut last_log_ids = HashMap::new();
+    while let Some(holder) = probes.next().await {
+        last_log_ids.extend(holder);
+        // After the probes, since this replica keeps acknowledging entries.
+        let own_log_id = log.lock_index().get_last_log_id();
+        let is_recent = |public_key: &_| last_log_ids.get(public_key) >= Some(&own_log_id);
+        if membership.has_majority(is_recent) {
             return true;
         }
     }

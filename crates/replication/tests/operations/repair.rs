@@ -5,7 +5,7 @@ use std::fs;
 use bytes::Bytes;
 use frostproof_replication::{RepairError, ValueComparison};
 
-use crate::cluster::{Cluster, limit_duration};
+use crate::cluster::{Cluster, PartitionConnector, limit_duration};
 use crate::support::{FILE_KEY, get_node_directory};
 
 fn write_file(cluster: &Cluster, node_index: usize, name: &str, content: &str) {
@@ -106,4 +106,32 @@ async fn value_of_one_peer_is_no_majority_without_the_replica_that_asks() {
     limit_duration("both peers answer", wait_for_links).await;
     fs::remove_file(get_node_directory(&cluster.configs[1]).join(FILE_KEY)).unwrap();
     assert!(!has_majority().await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn peer_that_lacks_acknowledged_entries_is_no_part_of_a_majority() {
+    let mut cluster = Cluster::launch(3).await;
+    cluster.crash_node(1).await;
+    cluster.commit_commands(2, 1, 100).await;
+    // It cannot dial, so it copies no entry, and answers the others' calls.
+    let connector = PartitionConnector {
+        addresses: (cluster.configs[1].peers.iter())
+            .map(|peer| peer.address.clone())
+            .collect(),
+        partition: Default::default(),
+    };
+    connector.partition.cancel();
+    cluster.start_node_with_connector(1, connector).await;
+    let (replica, key) = (cluster.get_replica(2), Bytes::from(FILE_KEY));
+    for node_index in [1, 2] {
+        write_file(&cluster, node_index, FILE_KEY, "deleted");
+    }
+    let wait_for_link = async {
+        while replica.compare_value(key.clone()).await != ValueComparison::Equal {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    };
+    limit_duration("the lagging peer answers", wait_for_link).await;
+    write_file(&cluster, 0, FILE_KEY, "deleted");
+    assert!(!replica.has_majority_value(key).await);
 }
