@@ -38,6 +38,7 @@ One entry for each key decision, with its options, figures and failures.
 | [coordinator-rebuild](decisions/coordinator-rebuild.md) | Rebuilding the coordinator |
 | [coordinator-rounds](decisions/coordinator-rounds.md) | One round trip or two |
 | [coordinator-stragglers](decisions/coordinator-stragglers.md) | Stragglers: a timeout, or several signing sets |
+| [cost-of-the-fixes-after-0.4.0](decisions/cost-of-the-fixes-after-0.4.0.md) | What the fixes after 0.4.0 cost a release wave |
 | [covering-by-risk](decisions/covering-by-risk.md) | Covering by measured risk, and where the slowest requests wait |
 | [covering-sets](decisions/covering-sets.md) | Covering sets in place of predicting stragglers |
 | [cpu-per-signature](decisions/cpu-per-signature.md) | CPU per signature |
@@ -48,6 +49,7 @@ One entry for each key decision, with its options, figures and failures.
 | [dialing](decisions/dialing.md) | Dialing without name servers |
 | [disk-space](decisions/disk-space.md) | Making the disk space follow the live data |
 | [each-idea-once](decisions/each-idea-once.md) | Each idea once |
+| [earlier-fault-scripts](decisions/earlier-fault-scripts.md) | The earlier fault scripts before release 0.5.0 |
 | [editions-in-the-log](decisions/editions-in-the-log.md) | Editions of the manifest are committed to the log |
 | [elections-at-saturation](decisions/elections-at-saturation.md) | Why saturated gateways hold elections |
 | [end-of-the-audit-log](decisions/end-of-the-audit-log.md) | Where the audit log's end is recorded |
@@ -295,6 +297,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [in-toto-subjects-exhaust-memory](bugs/in-toto-subjects-exhaust-memory.md) | One in-toto statement took 1 GB in every node that parsed it |
 | [init-beside-a-store](bugs/init-beside-a-store.md) | `gateway init` accepted a directory with a store |
 | [interrupted-cleanup-leaves-payloads](bugs/interrupted-cleanup-leaves-payloads.md) | An interrupted cleanup left a staging directory for ever |
+| [issuer-fetch-used-the-wrong-proxy](bugs/issuer-fetch-used-the-wrong-proxy.md) | The fetch of an issuer's keys used the wrong proxy |
 | [key-lookup-blocked-a-batch](bugs/key-lookup-blocked-a-batch.md) | One group's failing key look-up timed out a whole batch |
 | [large-archived-request-unreadable](bugs/large-archived-request-unreadable.md) | A large archived request could not be read over a slow link |
 | [large-bundles-delay-bans](bugs/large-bundles-delay-bans.md) | Large bundles that the leader could not commit delayed the return of bans |
@@ -318,6 +321,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [lost-disk-under-new-key](bugs/lost-disk-under-new-key.md) | A lost gateway's disk rejoined under a new key |
 | [lost-end-of-an-audit-log-verified](bugs/lost-end-of-an-audit-log-verified.md) | The lost end of an audit log verified |
 | [lost-headers](bugs/lost-headers.md) | An equivocator escaped when a holder crashed or paused |
+| [lost-segment-blocked-a-change-of-store](bugs/lost-segment-blocked-a-change-of-store.md) | A lost segment kept a change of store from ending |
 | [lost-segment-ended-every-listing](bugs/lost-segment-ended-every-listing.md) | One lost segment ended every listing |
 | [lost-segment-stopped-every-gateway](bugs/lost-segment-stopped-every-gateway.md) | One lost segment stopped every gateway at each start |
 | [lost-share-blocked-enrollment](bugs/lost-share-blocked-enrollment.md) | One lost share kept a member out of every later group |
@@ -358,6 +362,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [proxy-variable-with-white-space](bugs/proxy-variable-with-white-space.md) | The command line ignored a proxy variable with white space |
 | [publish-before-added-gateways-start](bugs/publish-before-added-gateways-start.md) | Publishing failed when a cluster grew from one gateway |
 | [python-batch-polled-serially](bugs/python-batch-polled-serially.md) | A Python batch polled one request at a time |
+| [python-calls-waited-for-token-renewal](bugs/python-calls-waited-for-token-renewal.md) | Python's calls waited for the renewal of a valid token |
 | [python-checker-error-read-as-not-proven](bugs/python-checker-error-read-as-not-proven.md) | An error of the Python checker read as `not_proven` |
 | [python-client-after-fork](bugs/python-client-after-fork.md) | A forked Python client returned another process's acknowledgement |
 | [python-close-corrupted-the-next-file](bugs/python-close-corrupted-the-next-file.md) | A closed Python client read from and wrote to other files |
@@ -389,7 +394,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [replication-suspicions](bugs/replication-suspicions.md) | Suspicions about replication that remain as they are |
 | [report-copies-fill-a-slow-link](bugs/report-copies-fill-a-slow-link.md) | Copies of a large report filled a slow link |
 | [request-lookup-omitted-subjects](bugs/request-lookup-omitted-subjects.md) | A request's look-up showed the statement's hash as its digest |
+| [request-stored-without-its-job](bugs/request-stored-without-its-job.md) | A request was stored without its job |
 | [rerun-ignores-its-replacement](bugs/rerun-ignores-its-replacement.md) | A rerun of `--retry-refused` ignored its signed replacement |
+| [rerun-reported-a-replaced-refusal](bugs/rerun-reported-a-replaced-refusal.md) | A rerun reported a refusal that had been replaced |
 | [rerun-signed-a-damaged-signature-file](bugs/rerun-signed-a-damaged-signature-file.md) | A rerun signed a truncated signature file |
 | [restart-after-replaced-program](bugs/restart-after-replaced-program.md) | A node whose program was replaced could not execute itself again |
 | [restart-during-a-rekey](bugs/restart-during-a-rekey.md) | A restart during a re-key stopped three gateways |
@@ -401,6 +408,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [restore-killed-between-renames](bugs/restore-killed-between-renames.md) | A restore that was killed between its renames left no log |
 | [restore-loses-enrollments](bugs/restore-loses-enrollments.md) | A restore lost enrollments |
 | [restore-of-an-incomplete-disk](bugs/restore-of-an-incomplete-disk.md) | `restore` accepted a disk that had lost its log |
+| [restore-omitted-a-damaged-object](bugs/restore-omitted-a-damaged-object.md) | A restore omitted a damaged object and reported success |
 | [restore-refuses-damaged-record](bugs/restore-refuses-damaged-record.md) | `restore` refused a directory for a record that it replaces |
 | [restore-under-an-earlier-edition](bugs/restore-under-an-earlier-edition.md) | A restore undid the editions after its backup |
 | [restore-without-a-witness-admitted-a-stolen-key](bugs/restore-without-a-witness-admitted-a-stolen-key.md) | A restore that reached no witness made a stolen key a voter |
@@ -437,6 +445,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [shares-after-the-last-flush](bugs/shares-after-the-last-flush.md) | A stopping signer sent shares that its audit log did not count |
 | [shares-lost-with-a-coordinator](bugs/shares-lost-with-a-coordinator.md) | A killed coordinator takes its unreported shares with it |
 | [sighup-ends-self-restart](bugs/sighup-ends-self-restart.md) | A SIGHUP terminated a node that was restarting itself |
+| [sign-wrote-bundles-that-cosign-rejects](bugs/sign-wrote-bundles-that-cosign-rejects.md) | `sign` succeeded with a bundle that cosign rejects |
 | [signature-option-replaced-keys](bugs/signature-option-replaced-keys.md) | `sign --signature` replaced key files |
 | [sigterm-lost-in-self-restart](bugs/sigterm-lost-in-self-restart.md) | A SIGTERM was lost when a node restarted itself |
 | [silently-lost-http2-connection](bugs/silently-lost-http2-connection.md) | The Rust client kept a silently lost connection for 20 s |
@@ -467,6 +476,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [store-suspicions](bugs/store-suspicions.md) | Suspicions about the store that did not reproduce |
 | [stuck-groups-block-admission](bugs/stuck-groups-block-admission.md) | Stuck groups made healthy groups get 429 |
 | [timeout-hid-an-untrusted-certificate](bugs/timeout-hid-an-untrusted-certificate.md) | A timeout hid an untrusted certificate |
+| [token-expiry-during-sign-exited-as-failed](bugs/token-expiry-during-sign-exited-as-failed.md) | A token that expired during `sign` gave exit status 1 |
 | [token-lease-outlasted-a-suspension](bugs/token-lease-outlasted-a-suspension.md) | A resumed gateway accepted a revoked token |
 | [token-lifetime-from-a-wrong-clock](bugs/token-lifetime-from-a-wrong-clock.md) | One wrong clock prolonged a token |
 | [token-sent-to-a-plaintext-proxy](bugs/token-sent-to-a-plaintext-proxy.md) | A token reached `HTTP_PROXY` in clear text |
@@ -487,6 +497,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [uploads-on-a-slow-uplink](bugs/uploads-on-a-slow-uplink.md) | The clients aborted their own uploads |
 | [uploads-stayed-on-a-hung-gateway](bugs/uploads-stayed-on-a-hung-gateway.md) | Uploads stayed on a hung gateway |
 | [uri-subject-passes-name-policy](bugs/uri-subject-passes-name-policy.md) | A subject name that reads as a URI passed `name_patterns` |
+| [valid-id-tokens-were-rejected](bugs/valid-id-tokens-were-rejected.md) | Valid ID tokens got 401 |
 | [verify-rejected-valid-attestations](bugs/verify-rejected-valid-attestations.md) | `verify` rejected valid attestations |
 | [verify-skipped-an-altered-cleartext](bugs/verify-skipped-an-altered-cleartext.md) | `verify` skipped an altered cleartext signature |
 | [voter-missed-an-addition](bugs/voter-missed-an-addition.md) | A voter that missed an addition refused the added gateways |
