@@ -4,9 +4,9 @@
 
 **Symptom.** A backup predates the edition that lists a gateway's key as stolen, and the coordinators and signers are down during the restore. By reading: the restored gateway lets that key copy its state at once, and vote after 4 s, until a witness connects.
 
-**Cause.** A new incarnation waits for no member, so that a separate cluster can open. The earlier argument holds for the restore command, which cannot tell the two cases apart. But the command need not decide: the danger starts with the first link, and only for keys of the source.
+**Cause.** A new incarnation waits for no member, so that a separate cluster can open. The earlier argument holds for the restore command, which cannot tell the two cases apart. But the command need not decide: the danger starts with the first link.
 
-**Fix.** A restore that keeps another gateway of its source writes `log/unconfirmed-peers`. Until a coordinator or one group's threshold of members has reported, and no checkpoint objects, that gateway accepts no peer. `gateway skip-witnesses` overrides the wait.
+**Fix.** A restore with several gateways, of which one has a key of its source, writes `log/unconfirmed-peers`. Until a coordinator or one group's threshold of members has reported, and no checkpoint objects, that gateway accepts no peer. `gateway skip-witnesses` overrides the wait.
 
 | rejected | reason |
 | --- | --- |
@@ -14,8 +14,15 @@
 | Wait in rule G7 alone | A closed gate still serves copies, and a peer that claims to be running ends that wait. |
 | Start with one voter, and promote the others once witnessed | A learner reads and proposes everything too, and requests would be acknowledged on one disk. |
 
-**What remains.** If each witness that reports has missed the later edition too, nothing that the gateway can reach knows of it. The first witness that does know stops the cluster.
+**The first fix was incomplete.** A second independent check admitted the stolen key in two more ways, on processes.
 
-**Cost.** A restored cluster with its old keys, and without any coordinator or signer, needs `skip-witnesses` once. One with a single gateway or new keys is unaffected.
+- The backup predated the growth from one gateway to three. The fix waited only if a *peer* had a key of the source, on the wrong guess that any other key is the operator's own choice. But the growth rewrites the `manifest` file. Now the restoring gateway's own key counts too.
+- The edition had no active group, and `check_edition_reports` took "no group lacks members" for a report. Now it needs a coordinator then.
 
-**Tests.** `restored_gateway_admits_no_former_peer_until_a_witness_has_reported` and `restored_gateway_needs_a_coordinator_or_a_threshold_of_members`.
+Waiting after every restore with peers would be complete, and was rejected: a manifest may list any gateways, and no witness dials a cluster of new keys until it has that manifest. Such a restore would no longer open by itself. The command cannot tell it from one whose keys were all replaced after the backup, so that case stays open as K60.
+
+**What remains.** K60. If each witness that reports has missed the later edition too, nothing that the gateway can reach knows of it. The first witness that does know stops the cluster.
+
+**Cost.** A restored cluster with several gateways and any old key, and without any coordinator or signer, needs `skip-witnesses` once. One with a single gateway or only new keys is unaffected.
+
+**Tests.** `restored_gateway_admits_no_former_peer_until_a_witness_has_reported` and `restored_gateway_needs_a_coordinator_or_a_threshold_of_members`. For the second fix, `restore_awaits_a_witness_for_peers_that_were_added_after_the_backup` and `restored_gateway_without_a_group_needs_a_coordinator`, which failed without it, and `known_issue_k60_*`.

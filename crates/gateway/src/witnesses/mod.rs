@@ -240,7 +240,7 @@ impl WitnessMonitor {
         let has_coordinator = (manifest.get_document().coordinators.iter())
             .any(|entry| !entry.retired && is_heard(&entry.key));
         match find_closest_group(manifest, |group| count_members(manifest, group, is_heard)) {
-            Some((_, 1..)) if !has_coordinator => Err(format!(
+            None | Some((_, 1..)) if !has_coordinator => Err(format!(
                 "since the restore, no coordinator and no group's threshold of members has reported, so an edition after serial {} may list another gateway's key as stolen; start a coordinator or, if that edition is the latest, run `frostproof gateway skip-witnesses` on this gateway",
                 manifest.get_document().serial
             )),

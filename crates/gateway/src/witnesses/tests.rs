@@ -446,3 +446,18 @@ fn restored_gateway_needs_a_coordinator_or_a_threshold_of_members() {
         assert_eq!(monitor.check_edition_reports(), Ok(()));
     }
 }
+
+#[test]
+fn restored_gateway_without_a_group_needs_a_coordinator() {
+    let mut deployment = create_deployment();
+    deployment.document.groups.clear();
+    let mut monitor = create_monitor(&deployment, &create_history());
+    report(&mut monitor, &list_keys(&deployment.signer_keys), &[]);
+    assert!(monitor.check_edition_reports().is_err());
+    report(
+        &mut monitor,
+        &list_keys(&deployment.coordinator_keys[..1]),
+        &[],
+    );
+    assert_eq!(monitor.check_edition_reports(), Ok(()));
+}

@@ -11,6 +11,7 @@ mod initialization;
 mod marker;
 mod membership;
 mod repair;
+mod restored_peers;
 mod service;
 mod stolen_keys;
 #[path = "../support/mod.rs"]
