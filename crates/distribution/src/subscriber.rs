@@ -197,7 +197,7 @@ impl Subscriber {
         let running_serial = self.installer.get_serial();
         let (digest, create_message): (_, fn(_) -> _) = match link.get_version() {
             LinkVersion::V3 => (digests.json, ToPublisher::Digest),
-            LinkVersion::V4 => (digests.records, ToPublisher::RecordDigest),
+            LinkVersion::V4 | LinkVersion::V5 => (digests.records, ToPublisher::RecordDigest),
         };
         let Some(digest) = digest.filter(|digest| digest.serial == running_serial) else {
             return;

@@ -30,7 +30,9 @@ const MAX_QUEUED_BULK_BYTES: usize = 256 << 20;
 pub enum LinkVersion {
     /// Release 0.3.0. Lower versions are refused.
     V3,
+    /// Release 0.4.0.
     V4,
+    V5,
 }
 
 /// Identifies a link within this process. A later link has a greater id.

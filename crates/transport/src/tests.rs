@@ -704,11 +704,23 @@ async fn negotiate_version(
 }
 
 #[tokio::test]
-async fn link_has_version_4_unless_one_end_runs_release_0_3() {
+async fn link_has_the_highest_version_that_both_ends_know() {
     let dialer_protocols = ["frostproof-replication/3", "frostproof/3", "frostproof/2"];
+    let names_of_version_4 = ["frostproof/4", "frostproof-replication/4"];
+    let dialer_protocols_of_version_4 = [&names_of_version_4[..], &dialer_protocols].concat();
     for (is_replication, name) in [(false, "frostproof/3"), (true, "frostproof-replication/3")] {
+        let listener_protocols_of_version_4 =
+            [names_of_version_4[usize::from(is_replication)], name];
         for (protocols, expected) in [
-            ([None, None], LinkVersion::V4),
+            ([None, None], LinkVersion::V5),
+            (
+                [Some(&dialer_protocols_of_version_4[..]), None],
+                LinkVersion::V4,
+            ),
+            (
+                [None, Some(&listener_protocols_of_version_4[..])],
+                LinkVersion::V4,
+            ),
             ([Some(&dialer_protocols[..]), None], LinkVersion::V3),
             ([None, Some(&[name, "frostproof/2"][..])], LinkVersion::V3),
         ] {

@@ -32,7 +32,11 @@ const SPKI_PREFIX: [u8; 12] = [
 
 /// The ALPN protocol (RFC 7301) of each version, newest first, at a listener without and with
 /// [`crate::LinkOptions::is_replication`]. A dialer offers all, and so learns which listener it reached.
-const PROTOCOLS: [(LinkVersion, [&[u8]; 2]); 2] = [
+const PROTOCOLS: [(LinkVersion, [&[u8]; 2]); 3] = [
+    (
+        LinkVersion::V5,
+        [b"frostproof/5", b"frostproof-replication/5"],
+    ),
     (
         LinkVersion::V4,
         [b"frostproof/4", b"frostproof-replication/4"],

@@ -25,7 +25,7 @@ impl Bystanders {
         *binding_time = match version {
             LinkVersion::V3 => NEVER,
             // A signer that has just been upgraded may still hold a package that it did not check.
-            LinkVersion::V4 => (*binding_time).min(now + OBJECTION_TIMEOUT),
+            LinkVersion::V4 | LinkVersion::V5 => (*binding_time).min(now + OBJECTION_TIMEOUT),
         };
     }
 
