@@ -1,4 +1,4 @@
-"""Collects the timestamps that scripts/measure/profile-fleet.py joins for each request."""
+"""Collects the timestamps that scripts/measure/fleet_trace.py joins for each request."""
 
 import contextlib
 import json
@@ -13,6 +13,7 @@ from typing import Any
 from exchange import send_request
 
 PROBE_INTERVAL_S = 0.01
+CPU_SAMPLE_INTERVAL_S = 0.05
 MIN_STALL_S = 0.02
 LISTING_TIMEOUT_S = 10
 # The coordinator key's first four characters and the counter identify a round within a run.
@@ -35,6 +36,20 @@ class StallProbe:
             if (delay_s := end_s - start_s - PROBE_INTERVAL_S) >= MIN_STALL_S:
                 self.stalls.append((end_s - delay_s, delay_s))
             start_s = end_s
+
+
+class CpuSampler:
+    """Records the Unix time in milliseconds, followed by the machine's ticks of /proc/stat."""
+
+    def __init__(self) -> None:
+        self.samples: list[list[int]] = []
+        self.stopped = threading.Event()
+        threading.Thread(target=self.record_samples, daemon=True).start()
+
+    def record_samples(self) -> None:
+        while not self.stopped.wait(CPU_SAMPLE_INTERVAL_S):
+            ticks = Path("/proc/stat").read_text().split(maxsplit=9)[1:9]
+            self.samples.append([round(time.time() * 1000), *map(int, ticks)])
 
 
 def pack_files(directory: Path, names: list[str]) -> bytes:
