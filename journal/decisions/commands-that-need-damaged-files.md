@@ -31,7 +31,18 @@ Only positive answers cause that, never silence. The first version took one peer
 a gateway that waits in `apply` still appends, and the start discards a purged log with the state. With the third gateway down, 205 signed requests were left in one log, and the cluster stopped.
 Now the peers that confirm the deletion must be a majority without this gateway (`value_of_one_peer_is_no_majority_without_the_replica_that_asks`). So one of two gateways never replaces its own state.
 A further check showed that this is not enough: a peer that has the deletion can be cut off from the leader, and lack the later entries. So each of them must also report a log as recent as this gateway's (`peer_that_lacks_acknowledged_entries_is_no_part_of_a_majority`).
-What remains are the entries that it acknowledges between that comparison and its restart, which is one sync. Keeping the log beneath a peer's snapshot would close that, and would let the cluster sign while the third gateway is down; it is not built.
+What remains are the entries that it acknowledges between that comparison and its restart, which is one sync.
+
+The third bug in one mechanism ended it: no test of the peers can make a discard safe, since the gateway keeps acknowledging until it stops. Now nothing is discarded.
+
+| option | verdict |
+| --- | --- |
+| Stop acknowledging, compare the logs, and then discard | It closes the window, but the gateway still cannot recover while the third one is down, and one of two never does. |
+| Start with an empty state, and keep the purged log | The history and the membership of the purged entries are in the state. The gate could compare neither, and would report a rollback whenever this log is the highest. |
+| Abort the waiting `apply`, and install in the running process | Raft would keep passing entries that the snapshot includes, and expect their responses. |
+| Restart with the old state, and install a snapshot in the boot gate | Chosen. No `apply` runs there yet, and the log is aligned as after any snapshot. |
+
+One peer's proof suffices again. The gate tries each member that repeats the proof, since the one with the highest log may wait for the same value. If none does, it goes on: after a restart of all, the peers may need its vote to apply the deletion again.
 
 ## A recent request without a peer (K18)
 

@@ -99,6 +99,7 @@ fn build_configs(directory: &Path) -> io::Result<Vec<ReplicaConfig>> {
         cluster_id: [0; 32],
         witnesses: None,
         marker_file: None,
+        outdated_state_key: None,
         settings: ReplicaSettings::default(),
     };
     Ok((0..3).map(build_config).collect())

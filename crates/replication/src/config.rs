@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use frostproof_flow::{MAX_ROUND_TRIP, WIDE_AREA_ROUND_TRIP};
 use frostproof_transport::LinkOptions;
@@ -74,6 +75,9 @@ pub struct ReplicaConfig {
     /// A file that outlasts the process, and does not go back in time with `data_dir`, as one in a tmpfs.
     /// Without it, a restart waits for dead peers unless a leader lets the replica in.
     pub marker_file: Option<PathBuf>,
+    /// The state cannot apply its next entry, and any peer whose [`ValueStore`](crate::ValueStore) has a
+    /// value for this key is past that entry. The boot gate installs the snapshot of such a peer.
+    pub outdated_state_key: Option<Bytes>,
     pub settings: ReplicaSettings,
 }
 

@@ -114,6 +114,7 @@ impl Node {
             status: status.clone(),
             declarations: declarations.clone(),
             cold_start: cold_start.clone(),
+            outdated_state_key: config.outdated_state_key.clone().into(),
         };
         let verdicts = Arc::<PeerVerdicts>::default();
         let raft_server = RaftServer {

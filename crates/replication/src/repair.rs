@@ -16,7 +16,7 @@ use crate::blocking::run_blocking;
 use crate::error::CallError;
 use crate::log::{ENTRY_BATCH_BYTES, LogStore};
 use crate::peer_table::PeerTable;
-use crate::rpc::{PeerClient, Request, Response};
+use crate::rpc::{PeerClient, Response};
 use crate::snapshot_parts::read_value;
 use crate::types::{Entry, Payload};
 
@@ -103,28 +103,14 @@ pub(crate) async fn repair_from_peers(
     }
 }
 
-/// Returns once the peers that have a value for `key`, and a log that is as recent as `log`, are a majority
-/// without this replica, or cannot be.
-pub(crate) async fn has_majority_value(log: &LogStore, peers: &PeerTable, key: Bytes) -> bool {
-    let membership = peers.get_membership();
-    let probe_holder = async |public_key| {
-        let peer = peers.find_client(&public_key)?;
-        read_peer_value(&peer, key.clone()).await.ok()??;
-        match peer.call(Request::Probe).await {
-            Ok(Response::Probe(probe)) => Some((public_key, probe.last_log_id)),
-            _ => None,
-        }
-    };
-    let voter_keys = (membership.list_voters().peers.into_iter()).map(|voter| voter.public_key);
-    let peer_keys = voter_keys.filter(|public_key| *public_key != peers.own_key);
-    let mut probes = FuturesUnordered::from_iter(peer_keys.map(probe_holder));
-    let mut last_log_ids = HashMap::new();
-    while let Some(holder) = probes.next().await {
-        last_log_ids.extend(holder);
-        // After the probes, since this replica keeps acknowledging entries.
-        let own_log_id = log.lock_index().get_last_log_id();
-        let is_recent = |public_key: &_| last_log_ids.get(public_key) >= Some(&own_log_id);
-        if membership.has_majority(is_recent) {
+/// Returns once a member has answered with a value for `key`, or all have answered without one.
+pub(crate) async fn has_peer_value(peers: &PeerTable, key: Bytes) -> bool {
+    let members = peers.list_members();
+    let mut reads = FuturesUnordered::from_iter(
+        (members.iter()).map(|(_, peer)| read_peer_value(peer, key.clone())),
+    );
+    while let Some(result) = reads.next().await {
+        if let Ok(Some(_)) = result {
             return true;
         }
     }
@@ -191,7 +177,10 @@ async fn read_own_value(applier: &Applier, key: Bytes) -> io::Result<Option<Byte
     run_blocking(move || values.map_or(Ok(None), |values| values.read_value(&key))).await
 }
 
-async fn read_peer_value(peer: &PeerClient, key: Bytes) -> Result<Option<Bytes>, CallError> {
+pub(crate) async fn read_peer_value(
+    peer: &PeerClient,
+    key: Bytes,
+) -> Result<Option<Bytes>, CallError> {
     if peer.bulk.get_feature_version() < READ_VALUE_VERSION {
         let cause = "it is not connected, or runs release 0.3.0";
         return Err(CallError::Rejected(cause.to_owned()));

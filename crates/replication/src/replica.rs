@@ -280,11 +280,10 @@ impl Replica {
         repair::repair_from_peers(&storage.applier, &peers, &self.last_repair_source, key).await
     }
 
-    /// Returns whether the connected peers whose [`ValueStore`](crate::ValueStore) has a value for `key`, and
-    /// whose logs have every entry that this replica has acknowledged, are a majority of the voters without it.
-    pub async fn has_majority_value(&self, key: Bytes) -> bool {
-        match self.storage.upgrade().zip(self.peers.upgrade()) {
-            Some((storage, peers)) => repair::has_majority_value(&storage.log, &peers, key).await,
+    /// Returns whether the [`ValueStore`](crate::ValueStore) of a connected peer has a value for `key`.
+    pub async fn has_peer_value(&self, key: Bytes) -> bool {
+        match self.peers.upgrade() {
+            Some(peers) => repair::has_peer_value(&peers, key).await,
             None => false,
         }
     }

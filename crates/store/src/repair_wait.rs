@@ -65,6 +65,10 @@ impl Repairs {
         self.state.lock().expect("lock is not poisoned")
     }
 
+    pub(crate) fn is_blocked(&self) -> bool {
+        self.lock_state().blocker.is_some()
+    }
+
     pub(crate) fn notify_change(&self) {
         self.changed.notify_all();
     }

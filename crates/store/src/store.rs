@@ -47,9 +47,7 @@ impl Store<DiskBackend> {
 
     /// Without `archive`, all segments stay in `directory`.
     pub fn open_with_archive(directory: &Path, archive: Option<Archive>) -> io::Result<Self> {
-        let backend = DiskBackend::open(directory, archive)?;
-        backend.discard_outdated_state(directory)?;
-        Self::load(backend)
+        Self::load(DiskBackend::open(directory, archive)?)
     }
 
     /// Returns the only directory of the store in `directory` whose number of files grows with the history.

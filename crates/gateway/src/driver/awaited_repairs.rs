@@ -1,6 +1,6 @@
 //! Obtains the values without which the store applies no command.
 
-use std::{io, time::Duration};
+use std::{fs, io, path::Path, time::Duration};
 
 use bytes::Bytes;
 use frostproof_replication::{RepairError, Replica};
@@ -19,11 +19,13 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const REPAIRS_IN_FLIGHT: usize = 8;
 /// A peer that has not applied a deletion yet has this long to supply its copy.
 const DELETION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// In the store's directory. Passes the key of [`Unrepairable::DeletedAtPeer`] to the next process.
+const OUTDATED_FILE_NAME: &str = "outdated";
 
 /// Why no copy of an awaited value will arrive.
 pub(super) enum Unrepairable {
-    /// Retention has deleted it at a majority, whose state thus replaces everything that this one has applied.
-    DeletedAtPeer,
+    /// Retention has deleted it at each peer that has a value for this key.
+    DeletedAtPeer(Bytes),
     /// This many are of recent requests, which no backup's segment has, and this gateway has no peer.
     OnlyCopy(usize),
 }
@@ -32,7 +34,7 @@ impl ScrubTask {
     pub(super) async fn repair_awaited_values(self) -> Unrepairable {
         tokio::select! {
             value_count = self.repair_until_loss() => Unrepairable::OnlyCopy(value_count),
-            () = wait_for_deletion(&self.scrubber, &self.replica) => Unrepairable::DeletedAtPeer,
+            key = wait_for_deletion(&self.scrubber, &self.replica) => Unrepairable::DeletedAtPeer(key),
         }
     }
 
@@ -96,21 +98,41 @@ impl ScrubTask {
     }
 }
 
-/// Returns once a majority has deleted a value that stays awaited. The restart can discard this gateway's
-/// log too, so the cluster must not need it.
+/// Returns the key of a peer's proof that it has deleted a value for which a command keeps waiting.
+/// No command waits while the boot gate downloads a snapshot, so this never interrupts that.
 ///
 /// The first key suffices: retention deletes in
 /// the order of the keys of each kind, and a repaired key makes room for the next.
-async fn wait_for_deletion(scrubber: &Scrubber, replica: &Replica) {
-    let find_first_key = || scrubber.list_awaited_keys().into_iter().next();
+async fn wait_for_deletion(scrubber: &Scrubber, replica: &Replica) -> Bytes {
+    let find_first_key = || {
+        (scrubber.list_awaited_keys().into_iter().next()).filter(|_| scrubber.is_apply_blocked())
+    };
     loop {
         let key = find_first_key();
         sleep(DELETION_CHECK_INTERVAL).await;
         if let Some(key) = key.filter(|key| find_first_key().as_ref() == Some(key)) {
-            let has_deletion = replica.has_majority_value(ValueQuery::Deletion(&key).build_key());
+            let deletion_key = ValueQuery::Deletion(&key).build_key();
+            let has_deletion = replica.has_peer_value(deletion_key.clone());
             if timeout(MAX_RETRY_INTERVAL, has_deletion).await == Ok(true) {
-                return;
+                return deletion_key;
             }
+        }
+    }
+}
+
+/// Needs no sync: a start without the file waits for the same value, and restarts again.
+pub(super) fn write_outdated_state_key(state_directory: &Path, key: &[u8]) -> io::Result<()> {
+    fs::write(state_directory.join(OUTDATED_FILE_NAME), key)
+}
+
+/// Returns what the previous process has passed to [`write_outdated_state_key`], and removes it.
+pub(super) fn take_outdated_state_key(state_directory: &Path) -> io::Result<Option<Bytes>> {
+    let path = state_directory.join(OUTDATED_FILE_NAME);
+    match fs::read(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        key => {
+            fs::remove_file(path)?;
+            Ok(Some(key?.into()))
         }
     }
 }

@@ -62,7 +62,7 @@ pub use self::restore::{restore_backup, restore_source};
 pub use self::setup::import_commands;
 pub use self::setup::{initialize, initialize_with_token};
 use self::{
-    awaited_repairs::Unrepairable,
+    awaited_repairs::{Unrepairable, take_outdated_state_key, write_outdated_state_key},
     documents::DocumentSender,
     edition_files::EditionFiles,
     edition_loader::{EditionLoader, FILE_CHECK_INTERVAL, LoaderEvent},
@@ -148,6 +148,8 @@ async fn serve(
     replica_config.marker_file = marker_file::locate_marker_file(&config.data_dir, &own_key)
         .inspect_err(|error| tracing::warn!(%error, "no restart marker; a restart will wait for dead gateways"))
         .ok();
+    replica_config.outdated_state_key =
+        take_outdated_state_key(&state_directory).with_context(describe_failure)?;
     if latest.find_former_gateway(&own_key).is_some() {
         tracing::warn!(
             key_file = %config.key_file.display(),
@@ -340,9 +342,9 @@ async fn serve(
             }
             error = &mut damage => return Err(error).with_context(describe_failure),
             cause = &mut repair_task => match cause? {
-                Unrepairable::DeletedAtPeer => {
+                Unrepairable::DeletedAtPeer(key) => {
                     tracing::error!("a peer has deleted the damaged requests; restarting to replace this gateway's state");
-                    Scrubber::mark_outdated(&state_directory).with_context(describe_failure)?;
+                    write_outdated_state_key(&state_directory, &key).with_context(describe_failure)?;
                     restart_process();
                 }
                 Unrepairable::OnlyCopy(value_count) => {

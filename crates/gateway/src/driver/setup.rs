@@ -133,6 +133,7 @@ pub(super) fn build_replica_config(
         cluster_id: Hash::digest(document.deployment_id.as_bytes()).0,
         witnesses: None,
         marker_file: None,
+        outdated_state_key: None,
         settings: ReplicaSettings {
             reserved_disk_bytes: get_reserved_disk_bytes(config),
             leader_preference: Duration::from_millis(

@@ -24,6 +24,7 @@ mod lineage;
 mod marker;
 mod marker_file;
 mod new_entry;
+mod outdated_state;
 mod plan;
 mod sweep;
 #[cfg(test)]
@@ -33,6 +34,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use parking_lot::Mutex;
+
 pub(crate) use self::cold_start::ColdStart;
 pub(crate) use self::declaration::{Declarations, LOSS_VERSION, UNSUPPORTED_LOSS_CAUSE};
 pub(crate) use self::history::compare_with_peer;
@@ -41,6 +45,7 @@ pub(crate) use self::lineage::StartReport;
 pub(crate) use self::marker::{LogPosition, Marker};
 use self::new_entry::LeaderMismatch;
 pub(crate) use self::new_entry::commit_empty_entry;
+use self::outdated_state::{can_supply_state, replace_state};
 use self::plan::{RETRY_DELAY, RecoveryPlan};
 use self::sweep::{SweepError, sweep_twice};
 use crate::blocking::run_blocking;
@@ -50,6 +55,7 @@ use crate::fork::find_recorded_fork;
 use crate::log::{LogStore, Record};
 use crate::peer_table::PeerTable;
 use crate::probe::Prober;
+use crate::rpc::PeerClient;
 use crate::status::{GateState, StatusPublisher};
 use crate::storage::Storage;
 use crate::types::{Ballot, ClusterIdentity, Vote};
@@ -64,6 +70,8 @@ pub(crate) struct BootGate {
     pub status: Arc<StatusPublisher>,
     pub declarations: Arc<Declarations>,
     pub cold_start: Arc<ColdStart>,
+    /// `ReplicaConfig::outdated_state_key`, until the state is replaced.
+    pub outdated_state_key: Mutex<Option<Bytes>>,
 }
 
 impl BootGate {
@@ -167,11 +175,45 @@ impl BootGate {
             }
         }
         persist_ballot(log, plan.ballot).await?;
+        if !self.replace_outdated_state().await? {
+            return Ok(false);
+        }
+        let last_log_id = log.lock_index().get_last_log_id();
         let Some((target, source)) =
             (plan.target.as_ref()).filter(|(target, _)| Some(*target) > last_log_id)
         else {
             return Ok(true);
         };
+        let dialer = &self.peers.dialer;
+        let copy = copy_log(&self.storage, dialer, plan.identity, source, *target);
+        self.run_copy(source, copy).await
+    }
+
+    /// Returns false if each peer that has a later state has failed to supply it. Without such a peer
+    /// the replica goes on, since the others may need its vote to reach that state.
+    async fn replace_outdated_state(&self) -> Result<bool, Error> {
+        let Some(key) = self.outdated_state_key.lock().clone() else {
+            return Ok(true);
+        };
+        let mut has_source = false;
+        for (_, peer) in self.peers.list_members() {
+            if can_supply_state(&self.prober, &peer, key.clone()).await {
+                has_source = true;
+                if (self.run_copy(&peer, replace_state(&self.prober, &peer))).await? {
+                    *self.outdated_state_key.lock() = None;
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(!has_source)
+    }
+
+    /// Returns whether `copy` has succeeded.
+    async fn run_copy(
+        &self,
+        source: &PeerClient,
+        copy: impl Future<Output = Result<(), CopyError>>,
+    ) -> Result<bool, Error> {
         // A full disk tries too, since it may lack only empty entries.
         let has_space = self.storage.check_snapshot_space().is_ok();
         if has_space {
@@ -179,16 +221,10 @@ impl BootGate {
                 peer: source.name.clone(),
             });
         }
-        match copy_log(
-            &self.storage,
-            &self.peers.dialer,
-            plan.identity,
-            source,
-            *target,
-        )
-        .await
-        {
-            Ok(()) => Ok(persist_ballot(log, None).await.map(|()| true)?),
+        match copy.await {
+            Ok(()) => Ok(persist_ballot(&self.storage.log, None)
+                .await
+                .map(|()| true)?),
             Err(CopyError::Storage(error)) => Err(error.into()),
             Err(CopyError::Peer(_)) if !has_space => {
                 self.status.set_gate_state(GateState::WaitingForDiskSpace);

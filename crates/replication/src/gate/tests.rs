@@ -135,6 +135,7 @@ pub(crate) fn build_config(directory: &TempDir, other_peers: &[Peer]) -> Replica
         cluster_id: [0; 32],
         witnesses: None,
         marker_file: None,
+        outdated_state_key: None,
         settings: ReplicaSettings {
             segment_bytes: 16 << 10,
             ..ReplicaSettings::default()

@@ -11,7 +11,7 @@ use crate::cluster::{Cluster, PartitionConnector, limit_duration, wait_until};
 use crate::dead_peer::expect_declaration;
 use crate::support::{get_node_directory, get_node_name};
 
-async fn launch_with_markers(replica_count: usize) -> Cluster {
+pub async fn launch_with_markers(replica_count: usize) -> Cluster {
     let mut cluster = Cluster::new(replica_count);
     for config in &mut cluster.configs {
         config.marker_file = Some(get_node_directory(config).with_extension("marker"));
@@ -26,7 +26,7 @@ fn get_marker_file(cluster: &Cluster, index: usize) -> &Path {
 }
 
 /// Waits until each of the replicas at `indexes` has exactly the others as its vouchers.
-async fn wait_for_vouchers(cluster: &Cluster, indexes: &[usize]) {
+pub async fn wait_for_vouchers(cluster: &Cluster, indexes: &[usize]) {
     cluster.commit_commands(indexes[0], 3, 100).await;
     for &index in indexes {
         let peers = indexes.iter().filter(|peer| **peer != index);
@@ -52,7 +52,7 @@ async fn launch_beside_two_dead_peers() -> Cluster {
     cluster
 }
 
-async fn restart_nodes(cluster: &mut Cluster, indexes: &[usize]) {
+pub async fn restart_nodes(cluster: &mut Cluster, indexes: &[usize]) {
     for &index in indexes {
         cluster.crash_node(index).await;
     }

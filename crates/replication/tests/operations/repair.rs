@@ -3,9 +3,10 @@
 use std::fs;
 
 use bytes::Bytes;
-use frostproof_replication::{RepairError, ValueComparison};
+use frostproof_replication::{RepairError, SnapshotSource, StateMachine, ValueComparison};
 
-use crate::cluster::{Cluster, PartitionConnector, limit_duration};
+use crate::cluster::{Cluster, limit_duration, wait_until};
+use crate::marker::{launch_with_markers, restart_nodes, wait_for_vouchers};
 use crate::support::{FILE_KEY, get_node_directory};
 
 fn write_file(cluster: &Cluster, node_index: usize, name: &str, content: &str) {
@@ -88,50 +89,72 @@ async fn only_the_replica_that_a_majority_contradicts_has_a_different_value() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn value_of_one_peer_is_no_majority_without_the_replica_that_asks() {
+async fn only_a_peer_proves_a_value() {
     let cluster = Cluster::launch(3).await;
-    let has_majority = || {
-        cluster
-            .get_replica(2)
-            .has_majority_value(Bytes::from(FILE_KEY))
-    };
-    for node_index in 0..3 {
-        write_file(&cluster, node_index, FILE_KEY, "deleted");
-    }
-    let wait_for_links = async {
-        while !has_majority().await {
+    let has_peer_value = || cluster.get_replica(2).has_peer_value(Bytes::from(FILE_KEY));
+    write_file(&cluster, 2, FILE_KEY, "deleted");
+    write_file(&cluster, 0, FILE_KEY, "deleted");
+    let wait_for_link = async {
+        while !has_peer_value().await {
             tokio::time::sleep(std::time::Duration::from_millis(10)).await;
         }
     };
-    limit_duration("both peers answer", wait_for_links).await;
-    fs::remove_file(get_node_directory(&cluster.configs[1]).join(FILE_KEY)).unwrap();
-    assert!(!has_majority().await);
+    limit_duration("the peer answers", wait_for_link).await;
+    fs::remove_file(get_node_directory(&cluster.configs[0]).join(FILE_KEY)).unwrap();
+    assert!(!has_peer_value().await);
+}
+
+/// Replica 2 gets a purged log, and a stored state that is older than its peers' and no longer advances.
+async fn launch_with_purged_log() -> Cluster {
+    let mut cluster = launch_with_markers(3).await;
+    let first_segment = cluster.list_segments(2)[0].clone();
+    cluster.commit_commands(2, 30, 50_000).await;
+    wait_until("compaction", || !first_segment.exists()).await;
+    cluster.crash_node(2).await;
+    let settings = &mut cluster.configs[2].settings;
+    (settings.retained_log_bytes, settings.max_log_bytes) = (1 << 30, 1 << 30);
+    cluster.start_all().await;
+    cluster.commit_commands(2, 3, 100).await;
+    cluster.assert_nothing_lost().await;
+    cluster.configs[2].outdated_state_key = Some(Bytes::from(FILE_KEY));
+    cluster
+}
+
+fn count_installed_snapshots(cluster: &Cluster) -> u64 {
+    cluster.get_machine(2).state.lock().installed_snapshot_count
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn peer_that_lacks_acknowledged_entries_is_no_part_of_a_majority() {
-    let mut cluster = Cluster::launch(3).await;
+async fn replaced_state_keeps_the_entries_that_no_other_disk_has() {
+    let mut cluster = launch_with_purged_log().await;
+    let mut source = cluster.get_machine(1).clone();
+    source.create_snapshot().unwrap().persist().unwrap();
+    write_file(&cluster, 1, FILE_KEY, "deleted");
     cluster.crash_node(1).await;
-    cluster.commit_commands(2, 1, 100).await;
-    // It cannot dial, so it copies no entry, and answers the others' calls.
-    let connector = PartitionConnector {
-        addresses: (cluster.configs[1].peers.iter())
-            .map(|peer| peer.address.clone())
-            .collect(),
-        partition: Default::default(),
-    };
-    connector.partition.cancel();
-    cluster.start_node_with_connector(1, connector).await;
-    let (replica, key) = (cluster.get_replica(2), Bytes::from(FILE_KEY));
-    for node_index in [1, 2] {
-        write_file(&cluster, node_index, FILE_KEY, "deleted");
-    }
-    let wait_for_link = async {
-        while replica.compare_value(key.clone()).await != ValueComparison::Equal {
-            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
-        }
-    };
-    limit_duration("the lagging peer answers", wait_for_link).await;
+    cluster.commit_commands(2, 5, 100).await;
+    let snapshot_count = count_installed_snapshots(&cluster);
+    cluster.crash_all().await;
+    cluster.erase_disk(0);
+
+    cluster.start_all().await;
+    assert_eq!(count_installed_snapshots(&cluster), snapshot_count + 1);
+    cluster.assert_nothing_lost().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn state_is_replaced_while_the_third_replica_is_down() {
+    let mut cluster = launch_with_purged_log().await;
+    cluster.crash_node(1).await;
+    wait_for_vouchers(&cluster, &[0, 2]).await;
+    let snapshot_count = count_installed_snapshots(&cluster);
+    // Without a peer that has the value, the replica keeps its state and takes part.
+    restart_nodes(&mut cluster, &[2]).await;
+    assert_eq!(count_installed_snapshots(&cluster), snapshot_count);
+
+    wait_for_vouchers(&cluster, &[0, 2]).await;
     write_file(&cluster, 0, FILE_KEY, "deleted");
-    assert!(!replica.has_majority_value(key).await);
+    restart_nodes(&mut cluster, &[2]).await;
+    assert_eq!(count_installed_snapshots(&cluster), snapshot_count + 1);
+    cluster.commit_commands(2, 3, 100).await;
+    cluster.assert_nothing_lost().await;
 }

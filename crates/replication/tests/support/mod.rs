@@ -262,6 +262,7 @@ pub fn build_configs(directory: &Path, addresses: &[String]) -> Vec<ReplicaConfi
         cluster_id: [7; 32],
         witnesses: None,
         marker_file: None,
+        outdated_state_key: None,
         settings: ReplicaSettings {
             retained_log_bytes: 128 << 10,
             max_log_bytes: 512 << 10,

@@ -3,12 +3,7 @@
 //! The value of a key never changes, and is the same on every gateway of a cluster. That also holds for
 //! the content of a segment's files, which peers exchange in the same way.
 
-use std::{
-    fs::{self, File},
-    io,
-    path::Path,
-    sync::Arc,
-};
+use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use frostproof_replication::ValueStore;
@@ -24,8 +19,6 @@ use crate::{
     transaction::Transaction,
 };
 
-/// In the store's directory, until the next start has discarded the state.
-const OUTDATED_FILE_NAME: &str = "outdated";
 const MAX_LISTED_SEGMENT_COUNT: usize = 4096;
 
 /// Blocks in every method. A damaged value that it meets does not stop the gateway.
@@ -58,6 +51,11 @@ impl Scrubber {
     /// Returns, in ascending order, the damaged values without which the store applies no command.
     pub fn list_awaited_keys(&self) -> Vec<Bytes> {
         Vec::from_iter(self.1.list_awaited_keys())
+    }
+
+    /// Returns whether a command waits in `apply` for a repair.
+    pub fn is_apply_blocked(&self) -> bool {
+        self.1.repairs.is_blocked()
     }
 
     /// Returns the key of a request's header in the [`ValueStore`].
@@ -103,12 +101,6 @@ impl Scrubber {
 
     pub(crate) fn read_record(&self, key: &[u8]) -> io::Result<Option<StoredRecord>> {
         self.0.get_generation().engine.read_record(key)
-    }
-
-    /// Makes the next [`Store::open`] of `directory` start from the empty state. The segments' files stay.
-    pub fn mark_outdated(directory: &Path) -> io::Result<()> {
-        File::create(directory.join(OUTDATED_FILE_NAME))?;
-        File::open(directory)?.sync_all()
     }
 
     fn answer_query(&self, query: ValueQuery) -> io::Result<Option<Bytes>> {
@@ -200,22 +192,6 @@ impl ValueStore for Scrubber {
             }
         }
         self.record_repair(key);
-        Ok(())
-    }
-}
-
-impl DiskBackend {
-    /// Call it before anything reads the state, since no reader expects its records to disappear.
-    pub(crate) fn discard_outdated_state(&self, directory: &Path) -> io::Result<()> {
-        let marker_path = directory.join(OUTDATED_FILE_NAME);
-        if fs::exists(&marker_path)? {
-            tracing::warn!(
-                "discarding the outdated state; the log or a peer's snapshot replaces it"
-            );
-            self.install_generation(self.create_generation()?)?;
-            fs::remove_file(marker_path)?;
-            File::open(directory)?.sync_all()?;
-        }
         Ok(())
     }
 }

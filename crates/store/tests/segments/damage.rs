@@ -400,9 +400,7 @@ fn peer_proves_only_the_deletions_that_it_has_applied_and_an_outdated_state_is_r
     assert!(is_deleted(&peer));
 
     remove_segment_files(directory.path(), 0);
-    Scrubber::mark_outdated(directory.path()).unwrap();
     let mut store = Store::open(directory.path()).unwrap();
-    assert_eq!(store.get_applied_position().unwrap(), None);
     transfer_snapshot(&mut peer, &mut store, usize::MAX);
     workload
         .compare_with(&reopen_store(store, directory.path()))
