@@ -7,10 +7,15 @@ use std::{
     io::{self, IoSlice},
     mem::MaybeUninit,
     pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     task::{Context, Poll, ready},
     time::Duration,
 };
 
+use frostproof_transport::enlarge_receive_window;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
@@ -23,6 +28,8 @@ pub(crate) const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct LingeringStream {
     stream: TcpStream,
     linger_timer: Option<Pin<Box<Sleep>>>,
+    /// Set it to enlarge the receive window at the next read, once the HTTP library owns the stream.
+    pub needs_large_window: Arc<AtomicBool>,
 }
 
 impl LingeringStream {
@@ -30,6 +37,7 @@ impl LingeringStream {
         Self {
             stream,
             linger_timer: None,
+            needs_large_window: Arc::default(),
         }
     }
 }
@@ -40,6 +48,9 @@ impl AsyncRead for LingeringStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        if self.needs_large_window.swap(false, Ordering::Relaxed) {
+            enlarge_receive_window(&self.stream)?;
+        }
         Pin::new(&mut self.stream).poll_read(context, buffer)
     }
 }
@@ -73,6 +84,7 @@ impl AsyncWrite for LingeringStream {
         let Self {
             stream,
             linger_timer,
+            ..
         } = self.get_mut();
         if linger_timer.is_none() {
             ready!(Pin::new(&mut *stream).poll_shutdown(context))?;
@@ -88,5 +100,31 @@ impl AsyncWrite for LingeringStream {
             }
         }
         Poll::Ready(Ok(()))
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use socket2::SockRef;
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::TcpListener,
+    };
+
+    use super::*;
+
+    #[tokio::test]
+    async fn receive_buffer_grows_only_on_request() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let mut client = TcpStream::connect(address).await.unwrap();
+        let mut stream = LingeringStream::new(listener.accept().await.unwrap().0);
+        for is_requested in [false, true] {
+            (stream.needs_large_window).store(is_requested, Ordering::Relaxed);
+            client.write_u8(1).await.unwrap();
+            stream.read_u8().await.unwrap();
+            let size_bytes = SockRef::from(&stream.stream).recv_buffer_size().unwrap();
+            assert_eq!(size_bytes >= 2 << 20, is_requested, "{size_bytes} bytes");
+        }
     }
 }

@@ -4,7 +4,10 @@ use std::{
     io,
     net::SocketAddr,
     pin::pin,
-    sync::{Arc, atomic::AtomicUsize},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
@@ -221,6 +224,7 @@ impl Server {
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(SMALL_BODY_BYTES as u32)?;
         let stream = LingeringStream::new(stream);
+        let needs_large_window = stream.needs_large_window.clone();
         let stream: BoxedStream = match &self.tls {
             Some(tls) => {
                 let handshake = Box::pin(tls.get_acceptor().accept(stream));
@@ -236,6 +240,7 @@ impl Server {
             let call = monitor.start_call(request.headers());
             if monitor.record_token(&self.authenticator, request.headers()) {
                 permit.mark_authenticated();
+                needs_large_window.store(true, Ordering::Relaxed);
             }
             let mut request = request.map(Body::new);
             request.extensions_mut().insert(peer_address);

@@ -45,5 +45,5 @@ pub use open_files::{get_max_unauthenticated_connections, get_open_file_limit};
 pub use options::{ADDRESS_DIRECTORY_NAME, LinkOptions};
 pub use stream::{Acceptor, BoxedStream, ByteStream, Connector, LookupFuture, StreamFuture};
 pub use task::TaskGuard;
-pub use tcp::{TcpAcceptor, TcpConnector, bind_tcp_listener};
+pub use tcp::{TcpAcceptor, TcpConnector, bind_tcp_listener, enlarge_receive_window};
 pub use tls::{Identity, PeerKey};

@@ -221,6 +221,9 @@ impl Listener {
             None => return,
         };
         drop(handshake_permit);
+        if let Err(error) = CopyingStream::enlarge_receive_window(&mut session.stream) {
+            return self.log_handshake_failure(address, &error.into());
+        }
         let Some(runtime) = self.events.select_runtime(&session.peer_key).cloned() else {
             return self.serve_session(session, address, cancellation).await;
         };

@@ -34,7 +34,7 @@ use self::{
 pub(crate) use self::{loss::TcpCounters, socket::CopyListener};
 use crate::{
     BoxedStream,
-    tcp::{read_tcp_counters, select_loss_tolerant_control},
+    tcp::{enlarge_receive_window, read_tcp_counters, select_loss_tolerant_control},
 };
 
 /// A longer write takes TCP several round trips on a lossy link anyway.
@@ -109,6 +109,11 @@ impl CopyingStream {
             .expect("the type matches");
         stream.tcp = TcpStream::from_std(stream.tcp.into_std()?)?;
         Ok(stream)
+    }
+
+    /// Does nothing unless `stream` is a TCP stream.
+    pub fn enlarge_receive_window(stream: &mut BoxedStream) -> io::Result<()> {
+        Self::downcast(stream).map_or(Ok(()), |stream| enlarge_receive_window(&stream.tcp))
     }
 
     /// Starts and stops the copies. Call it before each write. Returns whether to send a loss notice.

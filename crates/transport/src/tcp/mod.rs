@@ -1,5 +1,6 @@
 //! TCP streams, with the socket options that detect a dead connection.
 
+mod receive_window;
 #[cfg(target_os = "linux")]
 mod retransmission;
 
@@ -13,6 +14,7 @@ use std::{
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+pub use self::receive_window::enlarge_receive_window;
 use crate::{
     copies::{CopyListener, CopyingStream, TcpCounters},
     stream::{Acceptor, BoxedStream, Connector, LookupFuture, StreamFuture},
@@ -71,6 +73,8 @@ async fn resolve_socket_addresses(address: &str) -> io::Result<Vec<SocketAddr>> 
 async fn connect_tcp_stream(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = create_socket(address)?;
     limit_retransmission_backoff(&socket);
+    // The handshake announces the first window.
+    enlarge_receive_window(&socket)?;
     let stream = socket.connect(address).await?;
     // Only the dialer can repair a link, so only it probes. Keepalive wakes no process.
     let keepalive = TcpKeepalive::new()

@@ -21,15 +21,24 @@ pub(super) fn limit_retransmission_timeout(socket: &impl AsRawFd) -> io::Result<
     let limit =
         (read_counters(socket)?.round_trip * ROUND_TRIPS_PER_LIMIT).clamp(MIN_LIMIT, MAX_LIMIT);
     let limit_ms = limit.as_millis() as libc::c_int;
-    // SAFETY: the pointer and the length describe `limit_ms`, which outlives the call.
-    #[expect(unsafe_code, reason = "no library sets this option")]
+    set_option(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, limit_ms)
+}
+
+pub(super) fn set_option(
+    socket: &impl AsRawFd,
+    level: libc::c_int,
+    option: libc::c_int,
+    value: libc::c_int,
+) -> io::Result<()> {
+    // SAFETY: the pointer and the length describe `value`, which outlives the call.
+    #[expect(unsafe_code, reason = "no library sets these options")]
     let status = unsafe {
         libc::setsockopt(
             socket.as_raw_fd(),
-            libc::IPPROTO_TCP,
-            TCP_RTO_MAX_MS,
-            (&raw const limit_ms).cast(),
-            size_of_val(&limit_ms) as libc::socklen_t,
+            level,
+            option,
+            (&raw const value).cast(),
+            size_of_val(&value) as libc::socklen_t,
         )
     };
     check_status(status)
