@@ -20,7 +20,7 @@ use crate::{
     directory::{RECORDS_DIRECTORY_NAME, read_time_zero},
     forging_gateway::ForgingGateway,
     harness::StartOptions,
-    hooks::{Chain, HookContext},
+    hooks::{Chain, HookContext, LazyManifest},
     network::{FaultyConnector, RedirectingConnector, parse_redirect},
     records::create_file_sink,
     regions::is_near_signer,
@@ -215,9 +215,12 @@ impl NodeArguments {
         manifest: &Path,
     ) -> Result<HookContext> {
         let directory = directory.to_owned();
-        Ok(HookContext {
+        let path = manifest.to_owned();
+        let load_manifest =
+            move || Arc::new(read_manifest(&path).expect("the node's manifest is valid"));
+        let context = HookContext {
             key: load_signing_key(key_file)?,
-            manifest: Arc::new(read_manifest(manifest)?),
+            manifest: LazyManifest::new(Box::new(load_manifest)),
             behaviors: parse_json(self.behaviors.as_bytes())?,
             rng: rand::make_rng(),
             sink: create_file_sink(directory.join(RECORDS_DIRECTORY_NAME), self.name.clone()),
@@ -225,7 +228,11 @@ impl NodeArguments {
             get_unix_ms: create_time_converter(),
             is_recording: self.record,
             connector: self.create_connector(manifest)?,
-        })
+        };
+        if !context.behaviors.is_empty() {
+            LazyManifest::force(&context.manifest);
+        }
+        Ok(context)
     }
 }
 

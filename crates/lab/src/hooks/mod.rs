@@ -7,7 +7,10 @@ mod coordinator;
 mod recorder;
 mod signer;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use frostproof_protocol::{Group, Manifest, Name, PublicKey, RequestId, RoundId, SigningKey};
 use frostproof_transport::Connector;
@@ -23,10 +26,13 @@ use crate::{
     records::{InjectionRecord, Record, RecordSink, format_round_id},
 };
 
+/// Parsing it a second time would delay the start of a node that only records, and rarely needs it.
+pub type LazyManifest = LazyLock<Arc<Manifest>, Box<dyn FnOnce() -> Arc<Manifest> + Send>>;
+
 /// Everything that a node's hooks are built from.
 pub struct HookContext {
     pub key: SigningKey,
-    pub manifest: Arc<Manifest>,
+    pub manifest: LazyManifest,
     /// The entries that name this node.
     pub behaviors: Vec<BehaviorEntry>,
     /// Returns time zero of the behaviors in Unix milliseconds, once it is set.

@@ -608,9 +608,10 @@ impl Simulation {
         let node = &self.nodes[index];
         let (records, boot_time) = (node.records.clone(), node.boot_time);
         let behaviors = self.behaviors.iter();
+        let manifest = self.manifest.clone();
         HookContext {
             key: node.signing_key.clone(),
-            manifest: self.manifest.clone(),
+            manifest: crate::hooks::LazyManifest::new(Box::new(|| manifest)),
             behaviors: Vec::from_iter(behaviors.filter(|entry| entry.node == node.name).cloned()),
             get_time_zero: Box::new(|| Some(to_unix_ms(Duration::ZERO))),
             get_unix_ms: Box::new(move |monotonic| to_unix_ms(boot_time + monotonic)),
