@@ -37,6 +37,9 @@ impl Dispatcher {
         self.remove_coordinator(context, &key);
         let was_isolated = self.coordinators.iter_responsive().next().is_none();
         let index = self.coordinators.connect(key, context.now.monotonic);
+        // Its first `Status` would otherwise move all that it has been sent until then.
+        let state = &mut self.coordinators[index];
+        (state.is_starting, state.has_ready_signers) = (self.is_leading, !self.is_leading);
         self.coordinators.demote_returning(index);
         self.queues.record_new_credit();
         if was_isolated {
@@ -80,16 +83,18 @@ impl Dispatcher {
         ready_signer_count: u32,
         credit: Credit,
     ) {
+        if ready_signer_count > 0 {
+            (self.coordinators).record_signers(index, context.now.monotonic);
+        }
         let state = &mut self.coordinators[index];
+        state.is_starting |= ready_signer_count == 0 && !state.has_sent_status;
         state.has_sent_status = true;
         state.window.set_credit(credit);
         self.queues.record_new_credit();
         let had_ready_signers =
             std::mem::replace(&mut state.has_ready_signers, ready_signer_count > 0);
-        match (had_ready_signers, ready_signer_count) {
-            (true, 0) => self.fail_over_requests(context, index, Health::Failed),
-            (false, 1..) => self.coordinators.demote_returning(index),
-            _ => {}
+        if had_ready_signers && ready_signer_count == 0 {
+            self.fail_over_requests(context, index, Health::Failed);
         }
     }
 

@@ -37,7 +37,9 @@ pub(super) fn select_coordinator(
     };
     // A retry that waits blocks its group, so it does not wait for a demoted coordinator.
     let eligible = (coordinators.iter_responsive())
-        .filter(|(index, state)| !is_retry || state.is_preferred() || has_capacity(index))
+        .filter(|(index, state)| {
+            !is_retry || state.is_preferred() || state.is_awaited() || has_capacity(index)
+        })
         .map(|(index, _)| index)
         .filter(|index| pending.can_be_sent_to(*index));
     if eligible.clone().next().is_none() {

@@ -323,3 +323,63 @@ fn results_after_their_hedge_timeouts_raise_the_latency_of_all_groups() {
     // The timeout is half of the median latency.
     assert_eq!(measure_silence_timeout_ms(&mut harness), 200);
 }
+
+#[test]
+fn coordinators_that_restart_together_divide_the_backlog_without_copying_it() {
+    const REQUEST_COUNT: usize = 3000;
+    let mut harness = Harness::new();
+    let groups = harness.add_groups(100);
+    let coordinators = harness.coordinators;
+    for key in coordinators {
+        harness.gateway.handle_disconnect(harness.get_now(), key);
+    }
+    for index in 0..REQUEST_COUNT {
+        harness.submit_request(
+            &groups[index % groups.len()],
+            &index.to_string(),
+            NO_DEADLINE,
+        );
+    }
+    let send_heartbeats = |harness: &mut Harness, ready_signer_counts: [u32; 2]| {
+        for _ in 0..5 {
+            harness.elapsed += REACHABILITY_INTERVAL;
+            for (key, count) in coordinators.into_iter().zip(ready_signer_counts) {
+                harness.send_heartbeat(key, count);
+            }
+        }
+        coordinators.map(|key| {
+            (harness.dispatches.iter())
+                .filter(|item| item.0 == key)
+                .count()
+        })
+    };
+    for key in coordinators {
+        harness.gateway.handle_connect(harness.get_now(), key);
+        harness.process_outputs();
+        let status = CoordinatorToGateway::Status {
+            ready_signer_count: 0,
+            credit: Credit {
+                request_count: 100_000,
+                size_bytes: u64::MAX,
+            },
+        };
+        harness.send_as_coordinator(key, status);
+    }
+    let counts = send_heartbeats(&mut harness, [0, 0]);
+    assert!(matches!(counts, [1..=64, 1..=64]), "{counts:?}");
+
+    // The first that has signers leaves half of the total window, and proves to be fast.
+    let counts = send_heartbeats(&mut harness, [15, 0]);
+    assert!(matches!(counts, [900..=1024, 1..=64]), "{counts:?}");
+    let first_key = coordinators[0];
+    let dispatches = harness.dispatches.iter().filter(|item| item.0 == first_key);
+    for dispatch in Vec::from_iter(dispatches.take(200).cloned()) {
+        harness.return_signature(&dispatch);
+        assert!(harness.get_result(dispatch.1.request_id).is_some());
+    }
+
+    let counts = send_heartbeats(&mut harness, [15, 15]);
+    assert!(matches!(counts, [_, 900..=1024]), "{counts:?}");
+    let redispatch_count = harness.metrics.redispatches.get();
+    assert!(redispatch_count <= 64, "{redispatch_count}");
+}

@@ -5,6 +5,7 @@ mod distance;
 mod liveness;
 mod rating;
 mod reservation;
+mod start;
 mod total_window;
 
 use std::{
@@ -50,6 +51,8 @@ pub(super) struct Coordinators {
     pub adoption_timeouts: [Duration; 3],
     /// Whether any coordinator was heard since the leader last compared the gateways' reachability.
     pub has_new_message: bool,
+    /// Set while coordinators that have started together share the backlog.
+    joint_start_ends_at: Option<Duration>,
 }
 
 pub(super) struct CoordinatorState {
@@ -65,6 +68,8 @@ pub(super) struct CoordinatorState {
     /// When the last dispatch was sent whose lease ended without an answer.
     pub last_ignored_at: Option<Duration>,
     pub has_ready_signers: bool,
+    /// No `Status` on this link has reported signers, and one has reported none or the leader awaits the first.
+    pub is_starting: bool,
     pub latency: LatencyEstimator,
     pub last_dispatch_count: u64,
     pub shadow_request: Option<ShadowRequest>,
@@ -91,6 +96,7 @@ impl Coordinators {
             last_answer_at: None,
             last_ignored_at: None,
             has_ready_signers: true,
+            is_starting: false,
             latency: LatencyEstimator::default(),
             last_dispatch_count: 0,
             shadow_request: None,
@@ -120,9 +126,11 @@ impl Coordinators {
 
     /// Demotes a coordinator whose signers may still be reconnecting, if another one is known to work.
     pub(super) fn demote_returning(&mut self, index: CoordinatorIndex) {
-        if (self.iter_responsive()).any(|(other_index, state)| {
-            other_index != index && state.is_preferred() && state.latency.has_samples()
-        }) {
+        if !self.is_in_joint_start()
+            && (self.iter_responsive()).any(|(other_index, state)| {
+                other_index != index && state.is_preferred() && state.latency.has_samples()
+            })
+        {
             self.states[index].rating.demote();
         }
     }
@@ -139,6 +147,7 @@ impl Coordinators {
     pub(super) fn record_message(&mut self, index: CoordinatorIndex, now: Duration) -> bool {
         self.clock.record_message(now);
         self.has_new_message = true;
+        self.joint_start_ends_at.take_if(|ends_at| *ends_at <= now);
         if self.states[index].liveness.record_message(&self.clock, now) {
             self.demote_returning(index);
         }
@@ -263,6 +272,7 @@ impl Coordinators {
     pub(super) fn update_windows(&mut self, expects_live_requests: bool) {
         let min_delay = self.get_min_signing_delay().unwrap_or_default();
         self.max_signing_delay = Duration::ZERO;
+        let is_in_joint_start = self.is_in_joint_start();
         for state in &mut self.states {
             let is_preferred =
                 state.is_connected && state.health == Health::Heard && state.is_preferred();
@@ -271,7 +281,8 @@ impl Coordinators {
                 .get_signing_delay()
                 .filter(|_| is_preferred)
                 .unwrap_or_default();
-            state.is_nearest = is_preferred && delay <= min_delay + MIN_MARGIN;
+            state.is_nearest =
+                is_preferred && (is_in_joint_start || delay <= min_delay + MIN_MARGIN);
             state.is_reserved = false;
             self.max_signing_delay = self.max_signing_delay.max(delay);
         }
@@ -279,9 +290,12 @@ impl Coordinators {
             self.reserve_for_live_requests(min_delay);
         }
         let nearest_count = self.count_nearest();
-        let request_count = self.total_window.get_request_count() / nearest_count.max(1);
+        let part_count = nearest_count + self.count_awaited();
+        let request_count = self.total_window.get_request_count() / part_count.max(1);
         for state in &mut self.states {
-            let get_max_count = |is_used: bool, count: usize| match is_used || nearest_count == 0 {
+            let get_max_count = |is_used: bool, count: usize| match !state.is_starting
+                && (is_used || nearest_count == 0)
+            {
                 true => count.max(SINGLE_RUN_SIZE),
                 false => SINGLE_RUN_SIZE,
             };
