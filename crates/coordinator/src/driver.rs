@@ -19,7 +19,8 @@ use frostproof_protocol::{
 };
 use frostproof_provision::{MinimumSerial, load_signing_key};
 use frostproof_transport::{
-    ADDRESS_DIRECTORY_NAME, Identity, Link, LinkEvent, LinkOptions, ListenerGuard, spawn_listener,
+    ADDRESS_DIRECTORY_NAME, Identity, Link, LinkEvent, LinkOptions, ListenerGuard, TcpAcceptor,
+    spawn_listener_with_acceptor,
 };
 use prometheus_client::registry::Registry;
 use tokio::{
@@ -80,6 +81,8 @@ async fn serve(
     let vm_generation = VmGeneration::open(config.vmclock_device.as_deref())?;
     let key = load_signing_key(&config.key_file)?;
     let public_key = get_public_key(&key);
+    // While the manifest loads, the kernel accepts the signers, and queues their first TLS messages.
+    let acceptor = TcpAcceptor::bind_with_copies(config.listen)?;
     let edition = load_initial_edition(&config, &public_key)?;
     let manifest = edition.manifest.clone();
 
@@ -89,7 +92,13 @@ async fn serve(
     let (gateway_sender, mut gateway_events) = mpsc::channel(EVENT_QUEUE_LENGTH);
     // The state machine bounds the number of unfinished jobs.
     let (result_sender, mut job_results) = mpsc::unbounded_channel();
-    let listener = listen_for_signers(&config, &identity, manifests.clone(), signer_sender).await?;
+    let listener = listen_for_signers(
+        &config,
+        &identity,
+        acceptor,
+        manifests.clone(),
+        signer_sender,
+    )?;
     let reloads = Reloads::new(reload_signal, &config.key_file, manifest_sender);
     let subscriber = Subscriber::start_for_coordinator(reloads.get_installer());
     tokio::spawn(reload_editions(config.clone(), reloads, edition.is_saved));
@@ -188,9 +197,10 @@ async fn serve(
     }
 }
 
-async fn listen_for_signers(
+fn listen_for_signers(
     config: &Config,
     identity: &Identity,
+    acceptor: TcpAcceptor,
     manifests: watch::Receiver<Arc<Manifest>>,
     events: mpsc::Sender<LinkEvent>,
 ) -> std::io::Result<ListenerGuard> {
@@ -209,14 +219,7 @@ async fn listen_for_signers(
         max_links_per_peer: 1,
         ..LinkOptions::default()
     };
-    spawn_listener(
-        identity.clone(),
-        config.listen,
-        is_authorized,
-        options,
-        events,
-    )
-    .await
+    spawn_listener_with_acceptor(identity.clone(), acceptor, is_authorized, options, events)
 }
 
 struct Driver<H> {

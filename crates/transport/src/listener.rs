@@ -103,7 +103,7 @@ pub async fn spawn_listener(
     options: LinkOptions,
     events: impl EventRouter,
 ) -> io::Result<ListenerGuard> {
-    let acceptor = TcpAcceptor::bind(listen)?.with_copies()?;
+    let acceptor = TcpAcceptor::bind_with_copies(listen)?;
     spawn_listener_with_acceptor(identity, acceptor, is_authorized, options, events)
 }
 

@@ -47,7 +47,9 @@ use frostproof_protocol::{Manifest, PublicKey, get_public_key, wire::MAX_FRAME_B
 use frostproof_provision::load_signing_key;
 use frostproof_replication::Replica;
 use frostproof_store::{Scrubber, SegmentMaintenance, Store};
-use frostproof_transport::{Authorizer, Identity, LinkOptions, spawn_listener};
+use frostproof_transport::{
+    Authorizer, Identity, LinkOptions, TcpAcceptor, spawn_listener_with_acceptor,
+};
 use prometheus_client::registry::Registry;
 use tokio::{
     runtime::{Builder, Handle},
@@ -119,6 +121,9 @@ async fn serve(
     let reload_signal = ReloadSignal::install();
     let node_key = load_signing_key(&config.key_file)?;
     let own_key = get_public_key(&node_key);
+    // While the state loads, the kernel accepts the peers, which would otherwise all keep dialing.
+    let acceptor = TcpAcceptor::bind_with_copies(config.listen)
+        .with_context(|| format!("cannot bind listen {}", config.listen))?;
     let describe_failure = || {
         format!(
             "cannot use the data in {}. If its disk is full, enlarge it and delete nothing in this directory. \
@@ -278,15 +283,13 @@ async fn serve(
         max_queued_bytes: 2 * MAX_CREDIT_BYTES,
         ..LinkOptions::default()
     };
-    let listener = spawn_listener(
+    let listener = spawn_listener_with_acceptor(
         Identity::new(&node_key),
-        config.listen,
+        acceptor,
         create_authorizer(manifest.subscribe()),
         link_options,
         event_router,
-    )
-    .await
-    .with_context(|| format!("cannot bind listen {}", config.listen))?;
+    )?;
 
     let history = Arc::<frostproof_api::HistoryRelay>::default();
     let api_context = ApiContext {

@@ -100,15 +100,16 @@ impl TcpAcceptor {
 
     /// Also binds the UDP port of the same number, for the copies of lossy links. They only save time, so a
     /// port that is in use is no error.
-    pub(crate) fn with_copies(mut self) -> io::Result<Self> {
-        let address = self.listener.local_addr()?;
+    pub fn bind_with_copies(listen: SocketAddr) -> io::Result<Self> {
+        let mut acceptor = Self::bind(listen)?;
+        let address = acceptor.listener.local_addr()?;
         match CopyListener::bind(address) {
-            Ok(copies) => self.copies = Some(Arc::new(copies)),
+            Ok(copies) => acceptor.copies = Some(Arc::new(copies)),
             Err(error) => {
                 tracing::warn!(%address, %error, "cannot bind the UDP port; packet loss will delay links")
             }
         }
-        Ok(self)
+        Ok(acceptor)
     }
 }
 
