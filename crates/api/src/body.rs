@@ -122,7 +122,7 @@ impl BodyReader {
 }
 
 /// Makes room for `chunk_bytes`, which precede `remaining_bytes`, unless `permit` cannot cover it.
-/// The whole capacity is charged, since transparent huge pages make untouched memory resident too.
+/// The whole capacity is charged, since the allocator may reuse resident pages for untouched memory too.
 fn try_reserve(
     bytes: &mut Vec<u8>,
     permit: &mut MemoryPermit,

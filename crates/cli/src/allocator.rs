@@ -71,6 +71,16 @@ mod tests {
     use super::*;
 
     #[test]
+    #[cfg(target_os = "linux")]
+    fn process_uses_no_transparent_huge_pages() {
+        let layout = Layout::new::<u64>();
+        // SAFETY: the block is freed once with its layout.
+        unsafe { MiMalloc.dealloc(MiMalloc.alloc(layout), layout) };
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        assert!(status.contains("THP_enabled:\t0"), "{status}");
+    }
+
+    #[test]
     fn blocks_stay_with_their_allocator_after_the_switch() {
         const LARGE_BYTES: usize = 80 << 20;
         let layout = Layout::new::<u64>();
