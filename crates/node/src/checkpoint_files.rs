@@ -48,6 +48,13 @@ impl CheckpointFiles {
 
     /// Blocks until `checkpoints` is durable. After a failure, the next write uses the same file.
     pub fn write_checkpoints(&mut self, checkpoints: &CheckpointSet) -> io::Result<()> {
+        self.write_unsynced(checkpoints)?.sync_data()?;
+        self.sequence += 1;
+        Ok(())
+    }
+
+    /// Leaves `checkpoints` to the kernel, where it outlasts the process. The next write uses the same file.
+    pub fn write_unsynced(&self, checkpoints: &CheckpointSet) -> io::Result<File> {
         let content = encode_message(&(FORMAT_VERSION, self.sequence, checkpoints));
         let path = self.get_path(self.sequence);
         let file = (File::options().write(true).create(true).truncate(false)).open(path)?;
@@ -55,9 +62,7 @@ impl CheckpointFiles {
             File::open(&self.directory)?.sync_all()?;
         }
         file.write_all_at(&encode_message(&(Hash::digest(&content), &content[..])), 0)?;
-        file.sync_data()?;
-        self.sequence += 1;
-        Ok(())
+        Ok(file)
     }
 
     fn get_path(&self, sequence: u64) -> PathBuf {
@@ -123,5 +128,21 @@ mod tests {
             files.write_checkpoints(&expected).unwrap();
             assert_eq!(CheckpointFiles::open(directory.path()).1, expected);
         }
+    }
+
+    #[test]
+    fn unsynced_writes_outlast_the_process_and_keep_the_synced_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut files, _) = CheckpointFiles::open(directory.path());
+        files.write_checkpoints(&build_set(1, 1)).unwrap();
+        for index in 2..4 {
+            files.write_unsynced(&build_set(1, index)).unwrap();
+            assert_eq!(
+                CheckpointFiles::open(directory.path()).1,
+                build_set(1, index)
+            );
+        }
+        fs::write(files.get_path(files.sequence), b"torn").unwrap();
+        assert_eq!(CheckpointFiles::open(directory.path()).1, build_set(1, 1));
     }
 }

@@ -3,6 +3,7 @@
 
 use std::{
     collections::BTreeMap,
+    mem,
     path::Path,
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
@@ -19,6 +20,10 @@ use crate::checkpoint_files::CheckpointFiles;
 
 /// A coordinator gets a checkpoint for each change, and reports the latest from memory.
 const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(100);
+/// A signer's checkpoints take at most one part in this many of its disk's time, which its shares wait for.
+const SIGNER_SYNC_INTERVAL_FACTOR: u32 = 20;
+/// Linux writes a file back after this long anyway.
+const MAX_SYNC_INTERVAL: Duration = Duration::from_secs(30);
 
 pub struct Witness(Arc<Mutex<State>>);
 
@@ -26,6 +31,13 @@ struct State {
     checkpoints: CheckpointSet,
     /// `None` during a write, and until the next may start.
     files: Option<CheckpointFiles>,
+    /// The time between the starts of two syncs, as a multiple of the first one's duration.
+    sync_interval_factor: u32,
+    /// Until then, checkpoints are written but not synced.
+    next_sync_at: Instant,
+    has_sync_timer: bool,
+    /// `checkpoints` has changed since the last write.
+    needs_write: bool,
     gateway_links: BTreeMap<LinkId, Link>,
     /// What to send once `checkpoints` is durable.
     confirmations: BTreeMap<LinkId, WitnessMessage>,
@@ -34,10 +46,23 @@ struct State {
 impl Witness {
     /// Blocks.
     pub fn open(data_dir: &Path) -> Self {
+        Self::open_with_factor(data_dir, 1)
+    }
+
+    /// Like [`Self::open`], but syncs rarely while the disk is slow.
+    pub fn open_for_signer(data_dir: &Path) -> Self {
+        Self::open_with_factor(data_dir, SIGNER_SYNC_INTERVAL_FACTOR)
+    }
+
+    fn open_with_factor(data_dir: &Path, sync_interval_factor: u32) -> Self {
         let (files, checkpoints) = CheckpointFiles::open(data_dir);
         Self(Arc::new(Mutex::new(State {
             checkpoints,
             files: Some(files),
+            sync_interval_factor,
+            next_sync_at: Instant::now(),
+            has_sync_timer: false,
+            needs_write: false,
             gateway_links: BTreeMap::new(),
             confirmations: BTreeMap::new(),
         })))
@@ -88,28 +113,43 @@ impl Witness {
                 let _ = link.send(report.clone());
             }
         }
-        if let Some(files) = state.files.take() {
-            let shared = self.0.clone();
-            spawn_blocking(move || write_checkpoints(&shared, files));
-        }
+        start_write(&self.0, &mut state);
+    }
+}
+
+fn start_write(shared: &Arc<Mutex<State>>, state: &mut State) {
+    state.needs_write = true;
+    if let Some(files) = state.files.take() {
+        let shared = shared.clone();
+        spawn_blocking(move || write_checkpoints(&shared, files));
     }
 }
 
 /// One write covers all checkpoints that have arrived since the previous one. The leader repeats a
 /// checkpoint that is not confirmed.
-fn write_checkpoints(shared: &Mutex<State>, mut files: CheckpointFiles) {
+fn write_checkpoints(shared: &Arc<Mutex<State>>, mut files: CheckpointFiles) {
     let mut state = lock_state(shared);
-    while !state.confirmations.is_empty() {
-        let confirmations = std::mem::take(&mut state.confirmations);
+    while mem::take(&mut state.needs_write) && !state.confirmations.is_empty() {
+        let started_at = Instant::now();
+        let is_sync_due = started_at >= state.next_sync_at;
+        let confirmations = is_sync_due.then(|| mem::take(&mut state.confirmations));
         let checkpoints = state.checkpoints.clone();
         drop(state);
-        let started_at = Instant::now();
-        let result = files.write_checkpoints(&checkpoints);
+        let result = match is_sync_due {
+            true => files.write_checkpoints(&checkpoints),
+            false => files.write_unsynced(&checkpoints).map(drop),
+        };
         if let Err(error) = &result {
             tracing::warn!(%error, "cannot store a checkpoint in data_dir");
         }
         state = lock_state(shared);
-        for (link_id, message) in confirmations.iter().filter(|_| result.is_ok()) {
+        if is_sync_due {
+            let interval = started_at.elapsed() * state.sync_interval_factor;
+            state.next_sync_at = started_at + interval.min(MAX_SYNC_INTERVAL);
+        } else if !mem::replace(&mut state.has_sync_timer, true) {
+            tokio::spawn(start_write_at(shared.clone(), state.next_sync_at));
+        }
+        for (link_id, message) in confirmations.iter().flatten().filter(|_| result.is_ok()) {
             if let Some(link) = state.gateway_links.get(link_id) {
                 let _ = link.send(message.encode_frame());
             }
@@ -119,6 +159,14 @@ fn write_checkpoints(shared: &Mutex<State>, mut files: CheckpointFiles) {
         state = lock_state(shared);
     }
     state.files = Some(files);
+}
+
+/// A sleeping thread would delay the end of the process.
+async fn start_write_at(shared: Arc<Mutex<State>>, deadline: Instant) {
+    tokio::time::sleep_until(deadline.into()).await;
+    let mut state = lock_state(&shared);
+    state.has_sync_timer = false;
+    start_write(&shared, &mut state);
 }
 
 fn lock_state(state: &Mutex<State>) -> MutexGuard<'_, State> {

@@ -99,7 +99,9 @@ pub(super) struct Node {
     signer_metrics: signer::Metrics,
     /// By batch number. A crash loses them.
     unsynced_audit_records: BTreeMap<u64, Vec<signer::audit::Record>>,
-    unsynced_headers: BTreeMap<u64, Vec<Signed<RoundHeader>>>,
+    unsynced_headers: BTreeMap<u64, signer::HeaderBatch>,
+    /// Of finished batches, and in no record. A crash loses them too.
+    buffered_headers: Vec<Signed<RoundHeader>>,
     stored_headers: Vec<Signed<RoundHeader>>,
     signing_key: SigningKey,
     role_index: usize,
@@ -131,6 +133,7 @@ pub(super) fn create_nodes(deployment: &Deployment) -> Vec<Node> {
             signer_metrics: signer::Metrics::default(),
             unsynced_audit_records: BTreeMap::new(),
             unsynced_headers: BTreeMap::new(),
+            buffered_headers: Vec::new(),
             stored_headers: Vec::new(),
             signing_key: signing_key.clone(),
             role_index: peer.index,
@@ -156,7 +159,9 @@ impl Node {
         let batches = self
             .unsynced_audit_records
             .extract_if(..=batch_number, |_, _| true);
+        let logged_index = self.stored_headers.len();
         for record in batches.flat_map(|(_, records)| records) {
+            self.stored_headers.extend(record.event.get_headers());
             if let signer::audit::Event::Signed { statement } = record.event {
                 let record = Record::Audit(AuditRecord {
                     group: statement.group,
@@ -168,8 +173,14 @@ impl Node {
         let batches = self
             .unsynced_headers
             .extract_if(..=batch_number, |_, _| true);
-        self.stored_headers
-            .extend(batches.flat_map(|(_, headers)| headers));
+        for (_, batch) in batches {
+            let logged_headers = &self.stored_headers[logged_index..];
+            let headers = batch.headers.into_iter();
+            (self.buffered_headers).extend(headers.filter(|item| !logged_headers.contains(item)));
+            if batch.needs_sync {
+                self.stored_headers.append(&mut self.buffered_headers);
+            }
+        }
         if let Process::Signer(signer) = &mut self.process {
             signer.handle_audit_log_synced(now, batch_number);
         }
@@ -225,6 +236,7 @@ impl Simulation {
         node.suspended_at = None;
         node.unsynced_audit_records.clear();
         node.unsynced_headers.clear();
+        node.buffered_headers.clear();
         node.timer_time = None;
         for socket in self.list_open_sockets(index) {
             self.close_socket(socket);

@@ -49,6 +49,9 @@ pub enum Event {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         decline_reason: Option<PolicyReason>,
         count: u64,
+        /// Of those rounds, if their shares waited for this record.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        headers: Vec<Signed<RoundHeader>>,
     },
     AccusedMember {
         group: Name,
@@ -161,6 +164,13 @@ impl Event {
         match self {
             Self::Signed { statement } | Self::Declined { statement, .. } => Some(statement),
             _ => None,
+        }
+    }
+
+    pub fn get_headers(&self) -> &[Signed<RoundHeader>] {
+        match self {
+            Self::Repeated { headers, .. } => headers,
+            _ => (self.get_statement()).map_or(&[], |statement| &statement.headers),
         }
     }
 

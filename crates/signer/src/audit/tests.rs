@@ -17,6 +17,7 @@ fn create_records(counts: impl IntoIterator<Item = u64>) -> Vec<Record> {
             statement_hash: Hash([2; 32]),
             decline_reason: None,
             count,
+            headers: Vec::new(),
         },
     };
     counts.into_iter().map(create_record).collect()

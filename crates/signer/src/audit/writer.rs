@@ -194,6 +194,12 @@ impl LogWriter {
         self.is_full() || self.allocated_bytes - self.cursor.offset < self.get_extension_bytes() / 4
     }
 
+    /// Returns whether [`Self::reserve_space`] can wait: the remaining padding still takes many records.
+    pub fn can_defer_reservation(&self) -> bool {
+        self.cursor.offset < MAX_SEGMENT_BYTES + MAX_PREALLOCATED_BYTES
+            && self.allocated_bytes - self.cursor.offset >= self.get_extension_bytes() / 16
+    }
+
     fn get_extension_bytes(&self) -> u64 {
         (self.cursor.offset).clamp(MIN_PREALLOCATED_BYTES, MAX_PREALLOCATED_BYTES)
     }

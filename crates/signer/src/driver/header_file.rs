@@ -129,6 +129,8 @@ pub(super) struct HeaderFile {
     layout: Layout,
     /// Not yet durable in this file.
     buffered_headers: Vec<DatedHeader>,
+    /// How many of `buffered_headers` are in the page cache, and the layout with those.
+    written: Option<(usize, Layout)>,
 }
 
 impl HeaderFile {
@@ -156,6 +158,7 @@ impl HeaderFile {
             file,
             layout,
             buffered_headers: logged_headers,
+            written: None,
         })
     }
 
@@ -172,10 +175,21 @@ impl HeaderFile {
         if self.buffered_headers.is_empty() {
             return Ok(());
         }
-        let mut layout = self.layout.clone();
+        self.write_headers()?;
+        let (_, layout) = self.written.take().expect("the write has succeeded");
+        self.file.sync_data()?;
+        self.layout = layout;
+        self.buffered_headers = Vec::new();
+        Ok(())
+    }
+
+    /// Leaves the buffered headers to the kernel, where they outlast the process. They stay buffered.
+    pub fn write_headers(&mut self) -> io::Result<()> {
+        let (written_count, mut layout) =
+            (self.written.take()).unwrap_or_else(|| (0, self.layout.clone()));
         // By their end offset, so that each coordinator's adjacent records take one write.
         let mut extents = BTreeMap::<u64, Vec<u8>>::new();
-        for chunk in self.buffered_headers.chunks(REGION_RECORD_COUNT) {
+        for chunk in self.buffered_headers[written_count..].chunks(REGION_RECORD_COUNT) {
             for (unix_ms, header) in chunk {
                 let (sequence, offset) =
                     layout.allocate_record(header.body.round_id.coordinator_key, *unix_ms);
@@ -190,9 +204,7 @@ impl HeaderFile {
                 (self.file).write_all_at(&bytes, end_offset - bytes.len() as u64)?;
             }
         }
-        self.file.sync_data()?;
-        self.layout = layout;
-        self.buffered_headers = Vec::new();
+        self.written = Some((self.buffered_headers.len(), layout));
         Ok(())
     }
 }

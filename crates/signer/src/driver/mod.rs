@@ -157,7 +157,7 @@ async fn serve(
             operator_key,
             EnrollmentFile::get_uploaded_path(&config.key_file, &config.get_approvals_path()),
         ),
-        witness: Witness::open(&config.data_dir),
+        witness: Witness::open_for_signer(&config.data_dir),
         history,
         bundles,
         storage: storage.clone(),

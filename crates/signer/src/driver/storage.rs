@@ -3,6 +3,8 @@
 //! One sync covers all records that were queued while the previous one ran. A thread of its own
 //! overlaps the syncs with a backlog of rounds. Without a backlog the signing thread syncs, which
 //! saves two wake-ups: a round that arrives meanwhile could not start its own sync any earlier.
+//!
+//! While syncs are slow, all other syncs are deferred for as long as memory and the log's padding last.
 
 use std::{
     io, mem,
@@ -24,7 +26,10 @@ use super::{
     header_file::HeaderFile,
     standby::{BlockingCall, TAKEOVER_DELAY},
 };
-use crate::audit::{AUDIT_DIRECTORY, HeadFile, LogWriter, Record, read_last_headers};
+use crate::{
+    HeaderBatch,
+    audit::{AUDIT_DIRECTORY, HeadFile, LogWriter, Record, read_last_headers},
+};
 
 const EVIDENCE_DIRECTORY: &str = "evidence";
 /// The log counts as blocked while a write has been outstanding for this long.
@@ -34,14 +39,16 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The log counts as blocked from this many queued records, so rounds add no more.
 const MAX_QUEUED_RECORD_COUNT: usize = 1 << 16;
-/// Bounds the memory of the headers that only audit records hold.
+/// Bounds the memory of the headers that only audit records hold, while the disk is fast and idle.
 const MAX_BUFFERED_HEADER_COUNT: usize = 1024;
+/// The same at any other time. A segment has about as many.
+const MAX_DEFERRED_HEADER_COUNT: usize = 16 * MAX_BUFFERED_HEADER_COUNT;
 
 #[derive(Default)]
 struct Batch {
     records: Vec<Record>,
     headers: Vec<Signed<RoundHeader>>,
-    /// A header that is in no record has moved from `headers` to the header file's buffer.
+    /// As [`HeaderBatch::needs_sync`].
     needs_header_sync: bool,
     /// The state machine's number for the last of `records` and `headers`.
     number: u64,
@@ -51,7 +58,7 @@ struct Batch {
 
 impl Batch {
     fn is_empty(&self) -> bool {
-        self.get_record_count() == 0 && self.evidence_files.is_empty()
+        self.get_record_count() == 0 && !self.needs_header_sync && self.evidence_files.is_empty()
     }
 
     fn get_record_count(&self) -> usize {
@@ -59,10 +66,10 @@ impl Batch {
     }
 
     /// Returns whether the sync of `records` makes all `headers` durable. Both are usually in the same
-    /// order, and any other order only costs a second sync.
+    /// order, and any other order only costs a write.
     fn are_headers_in_records(&self) -> bool {
-        let statements = (self.records.iter()).filter_map(|record| record.event.get_statement());
-        let mut logged_headers = statements.flat_map(|statement| &statement.headers);
+        let mut logged_headers =
+            (self.records.iter()).flat_map(|record| record.event.get_headers());
         (self.headers.iter()).all(|header| logged_headers.any(|other| other == header))
     }
 }
@@ -180,7 +187,7 @@ impl Storage {
         &self,
         batch_number: u64,
         records: Vec<Record>,
-        headers: Vec<Signed<RoundHeader>>,
+        headers: HeaderBatch,
         has_backlog: bool,
     ) {
         let mut state = self.0.lock_state();
@@ -189,7 +196,8 @@ impl Storage {
             return;
         }
         move_records(records, &mut state.queued.records);
-        move_records(headers, &mut state.queued.headers);
+        move_records(headers.headers, &mut state.queued.headers);
+        state.queued.needs_header_sync |= headers.needs_sync;
         state.queued.number = batch_number;
         let is_direct = state.is_disk_fast && !has_backlog && state.busy_since.is_none();
         drop(state);
@@ -304,6 +312,7 @@ impl Shared {
                 mem::take(&mut state.queued.headers),
                 &mut files.batch.headers,
             );
+            files.batch.needs_header_sync |= mem::take(&mut state.queued.needs_header_sync);
             files.batch.number = state.queued.number;
         }
         if !is_records_only {
@@ -371,12 +380,13 @@ impl Shared {
         let (writer, header_file) =
             (files.writer.as_mut().zip(files.header_file.as_mut())).expect("the files are open");
         let batch = &mut files.batch;
-        if batch.get_record_count() > 0 || batch.needs_header_sync {
-            let started_at = Instant::now();
-            batch.needs_header_sync |= !batch.are_headers_in_records();
-            let unix_ms = get_unix_ms();
-            let headers = mem::take(&mut batch.headers).into_iter();
-            header_file.buffer_headers(headers.map(|header| (unix_ms, header)));
+        let needs_header_write = !batch.are_headers_in_records();
+        let unix_ms = get_unix_ms();
+        let headers = mem::take(&mut batch.headers).into_iter();
+        header_file.buffer_headers(headers.map(|header| (unix_ms, header)));
+        let started_at = Instant::now();
+        let needs_sync = !batch.records.is_empty() || batch.needs_header_sync;
+        if needs_sync {
             // On a fast disk, starting a thread costs about as much as the second sync.
             let is_concurrent = batch.needs_header_sync
                 && !batch.records.is_empty()
@@ -397,20 +407,33 @@ impl Shared {
                 },
             )?;
             files.head_file.write_head(writer.get_head());
-            let mut state = self.lock_state();
-            state.synced_batch_number = files.batch.number;
+        }
+        let mut state = self.lock_state();
+        state.synced_batch_number = files.batch.number;
+        if needs_sync {
             state.is_disk_fast = started_at.elapsed() < TAKEOVER_DELAY;
-            drop(state);
-            self.wake_signer();
+        }
+        let is_disk_free = state.is_disk_fast && state.queued.is_empty();
+        drop(state);
+        self.wake_signer();
+        // No share has needed these: their rounds were declined, still wait, or are those of cases.
+        if needs_header_write {
+            header_file.write_headers()?;
         }
         if is_records_only {
             return Ok(());
         }
+        let reserves_space = is_disk_free || !writer.can_defer_reservation();
         // P6: a restart reads the headers of only the last segment.
-        if writer.is_full() || is_buffer_full(header_file) {
+        if reserves_space && writer.is_full()
+            || is_disk_free && is_buffer_full(header_file)
+            || header_file.get_buffered_headers().len() >= MAX_DEFERRED_HEADER_COUNT
+        {
             header_file.sync_headers()?;
         }
-        writer.reserve_space(get_unix_ms())?;
+        if reserves_space {
+            writer.reserve_space(get_unix_ms())?;
+        }
         files.head_file.write_head(writer.get_head());
         (files.archiver).archive_segments_before(writer.get_segment_index());
         while let Some((file_name, json)) = files.batch.evidence_files.last() {
@@ -488,9 +511,17 @@ mod tests {
         storage.append_records(
             counter + 1,
             vec![record],
-            vec![create_header(counter)],
+            create_batch(&[counter], false),
             true,
         );
+    }
+
+    fn create_batch(counters: &[u64], needs_sync: bool) -> HeaderBatch {
+        let headers = counters.iter().copied().map(create_header).collect();
+        HeaderBatch {
+            headers,
+            needs_sync,
+        }
     }
 
     fn start_storage(data_dir: &Path) -> Storage {
@@ -513,7 +544,7 @@ mod tests {
 
     /// A stop syncs no buffered header, so it leaves the same files as a kill.
     #[test]
-    fn only_a_header_without_a_record_is_synced_to_the_header_file() {
+    fn only_a_header_without_a_record_is_written_to_the_header_file() {
         let directory = tempfile::tempdir().unwrap();
         let storage = start_storage(directory.path());
         append_statement(&storage, 0);
@@ -521,23 +552,43 @@ mod tests {
         assert_eq!(read_counters(directory.path()), [0; 0]);
         let storage = start_storage(directory.path());
         assert_eq!(read_counters(directory.path()), [0]);
-        storage.append_records(1, Vec::new(), vec![create_header(1)], true);
+        storage.append_records(1, Vec::new(), create_batch(&[1], false), true);
         storage.stop();
         assert_eq!(read_counters(directory.path()), [0, 1]);
     }
 
-    /// The header is that of a further attempt at a logged statement. Only a sync writes the header file.
     #[test]
-    #[should_panic(expected = "known issue: one batch syncs two files")]
-    fn known_issue_k31_batch_with_a_further_attempt_syncs_the_header_file_too() {
+    fn header_of_a_further_attempt_is_recovered_from_the_log() {
         let directory = tempfile::tempdir().unwrap();
         let storage = start_storage(directory.path());
-        let records = vec![create_record(get_unix_ms())];
-        storage.append_records(1, records, vec![create_header(1)], true);
+        let event = Event::Repeated {
+            group: "group-0".parse().unwrap(),
+            statement_hash: Hash([2; 32]),
+            decline_reason: None,
+            count: 1,
+            headers: vec![create_header(1)],
+        };
+        let unix_ms = get_unix_ms();
+        let records = vec![create_record(unix_ms), Record { unix_ms, event }];
+        storage.append_records(1, records, create_batch(&[1], false), true);
         storage.stop();
         assert_eq!(storage.poll_synced_batch_number(Waker::noop()), 1);
-        let sync_count = 1 + read_counters(directory.path()).len();
-        assert_eq!(sync_count, 1, "known issue: one batch syncs two files");
+        assert_eq!(read_counters(directory.path()), [0; 0]);
+        start_storage(directory.path()).stop();
+        assert_eq!(read_counters(directory.path()), [1]);
+    }
+
+    /// The header was in an earlier batch, since its round waited for the policy hook.
+    #[test]
+    fn batch_without_records_and_headers_still_syncs_the_header_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let storage = start_storage(directory.path());
+        append_statement(&storage, 0);
+        storage.wait_while(|state| state.synced_batch_number < 1);
+        storage.append_records(2, Vec::new(), create_batch(&[], true), true);
+        storage.stop();
+        assert_eq!(storage.poll_synced_batch_number(Waker::noop()), 2);
+        assert_eq!(read_counters(directory.path()), [0]);
     }
 
     #[test]

@@ -1,5 +1,8 @@
 //! Audit records and round headers until they are durable. A repeated statement is counted instead of
 //! logged again.
+//!
+//! The header of a share is in a record, so that one sync serves P6 and P10. Only a statement that
+//! is repeated without end needs a sync of the header file, which does not grow.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -14,22 +17,36 @@ use crate::audit::{Event, Record, StatementSummary};
 const MAX_BUFFERED_RECORD_COUNT: usize = 1024;
 /// An endless replay of one statement adds one record per period.
 const REPEAT_PERIOD: Duration = Duration::from_secs(60);
+/// The log takes the headers of this many further rounds of a statement: a few attempts by each coordinator.
+const MAX_LOGGED_REPEAT_COUNT: usize = 16;
 /// About the size of a `Signed` or `Declined` line without its lists, of a header in it, and of a `Repeated` line.
 const STATEMENT_RECORD_BYTES: usize = 700;
 const HEADER_BYTES: usize = 400;
 const REPEAT_RECORD_BYTES: usize = 250;
 
+/// The headers that the signer has verified since the previous batch.
+#[derive(Debug, Default)]
+pub struct HeaderBatch {
+    pub headers: Vec<Signed<RoundHeader>>,
+    /// A share waits for a header that is in no record, of this batch or an earlier one.
+    pub needs_sync: bool,
+}
+
+impl HeaderBatch {
+    pub fn is_empty(&self) -> bool {
+        self.headers.is_empty() && !self.needs_sync
+    }
+}
+
 pub(super) struct AuditBuffer {
     records: Vec<Record>,
-    headers: Vec<Signed<RoundHeader>>,
-    /// Of the batch that holds the newest header.
-    header_batch_number: u64,
+    headers: HeaderBatch,
     /// The number that `records` and `headers` will be written under. Numbers start at 1.
     batch_number: u64,
     synced_batch_number: u64,
-    /// The batch number of each record, by authorization hash, requester and outcome. The request id is
+    /// The number of further rounds, by authorization hash, requester and outcome. The request id is
     /// no part of the key, since a coordinator can invent any number of them.
-    recent_statements: RecentMap<(StatementKey, Option<PolicyReason>), u64>,
+    recent_statements: RecentMap<(StatementKey, Option<PolicyReason>), usize>,
     /// By group, statement hash and outcome.
     repeat_counts: BTreeMap<(Name, Hash, Option<PolicyReason>), u64>,
     repeat_deadline: Option<Duration>,
@@ -39,8 +56,7 @@ impl AuditBuffer {
     pub fn new() -> Self {
         Self {
             records: Vec::new(),
-            headers: Vec::new(),
-            header_batch_number: 0,
+            headers: HeaderBatch::default(),
             batch_number: 1,
             synced_batch_number: 0,
             recent_statements: RecentMap::new(RECENT_STATEMENT_COUNT),
@@ -55,57 +71,83 @@ impl AuditBuffer {
     }
 
     pub fn record_header(&mut self, header: Signed<RoundHeader>) {
-        self.headers.push(header);
-        self.header_batch_number = self.batch_number;
+        self.headers.headers.push(header);
     }
 
-    /// Returns the number of the batch with which the record of `statement` and all headers are durable,
-    /// and an estimate of the bytes that this call adds to the log.
+    /// Records the rounds of `statement.headers`. Returns the number of the batch with which their shares
+    /// may leave, and an estimate of the bytes that this call adds to the log.
     pub fn record_statement(
         &mut self,
         now: Time,
         key: (StatementKey, Option<PolicyReason>),
         statement: StatementSummary,
-        round_count: usize,
+        can_log_repeats: bool,
     ) -> (u64, u64) {
-        let (_, decline_reason) = key;
-        let mut byte_count = 0;
-        let recorded_batch_number = self.recent_statements.get(&key).copied();
-        let repeat_count = round_count - usize::from(recorded_batch_number.is_none());
-        if repeat_count > 0 {
-            let key = (
-                statement.group.clone(),
-                statement.statement_hash,
-                decline_reason,
-            );
-            *self.repeat_counts.entry(key).or_insert_with(|| {
-                byte_count += REPEAT_RECORD_BYTES;
-                0
-            }) += repeat_count as u64;
-            (self.repeat_deadline).get_or_insert(now.monotonic + REPEAT_PERIOD);
-        }
-        if recorded_batch_number.is_none() {
-            self.recent_statements.insert(key, self.batch_number);
-            let claims = statement.job.iter().flat_map(|job| &job.claims);
-            let texts = (statement.names.iter().chain(&statement.digests))
-                .chain(claims.flat_map(|(name, value)| [name, value]));
-            byte_count += STATEMENT_RECORD_BYTES
-                + statement.headers.len() * HEADER_BYTES
-                + texts.map(String::len).sum::<usize>();
-            let event = match decline_reason {
-                None => Event::Signed { statement },
-                Some(reason) => Event::Declined { reason, statement },
-            };
-            self.record_event(now, event);
-        }
+        let ((_, decline_reason), round_count) = (key, statement.headers.len());
+        let header_bytes = round_count * HEADER_BYTES;
+        let repeat_count = self.recent_statements.get_mut(&key).map(|count| {
+            *count += round_count;
+            *count
+        });
+        let byte_count = match repeat_count {
+            None => {
+                self.recent_statements.insert(key, round_count - 1);
+                let claims = statement.job.iter().flat_map(|job| &job.claims);
+                let texts = (statement.names.iter().chain(&statement.digests))
+                    .chain(claims.flat_map(|(name, value)| [name, value]));
+                let byte_count = STATEMENT_RECORD_BYTES
+                    + header_bytes
+                    + texts.map(String::len).sum::<usize>()
+                    + self.count_repeats(now, &statement, decline_reason, round_count - 1);
+                let event = match decline_reason {
+                    None => Event::Signed { statement },
+                    Some(reason) => Event::Declined { reason, statement },
+                };
+                self.record_event(now, event);
+                byte_count
+            }
+            Some(..=MAX_LOGGED_REPEAT_COUNT) if can_log_repeats && decline_reason.is_none() => {
+                let event = Event::Repeated {
+                    group: statement.group,
+                    statement_hash: statement.statement_hash,
+                    decline_reason,
+                    count: round_count as u64,
+                    headers: statement.headers,
+                };
+                self.record_event(now, event);
+                REPEAT_RECORD_BYTES + header_bytes
+            }
+            Some(_) => {
+                self.headers.needs_sync |= decline_reason.is_none();
+                self.count_repeats(now, &statement, decline_reason, round_count)
+            }
+        };
         if self.repeat_counts.len() > RECENT_STATEMENT_COUNT {
             self.record_repeats(now);
         }
-        let batch_number = recorded_batch_number.unwrap_or(self.batch_number);
-        (
-            batch_number.max(self.header_batch_number),
-            byte_count as u64,
-        )
+        (self.batch_number, byte_count as u64)
+    }
+
+    /// Returns the bytes that this call adds to the next [`Self::record_repeats`].
+    fn count_repeats(
+        &mut self,
+        now: Time,
+        statement: &StatementSummary,
+        decline_reason: Option<PolicyReason>,
+        round_count: usize,
+    ) -> usize {
+        if round_count == 0 {
+            return 0;
+        }
+        (self.repeat_deadline).get_or_insert(now.monotonic + REPEAT_PERIOD);
+        let key = (
+            statement.group.clone(),
+            statement.statement_hash,
+            decline_reason,
+        );
+        let count = self.repeat_counts.entry(key).or_default();
+        *count += round_count as u64;
+        REPEAT_RECORD_BYTES * usize::from(*count == round_count as u64)
     }
 
     pub fn record_repeats(&mut self, now: Time) {
@@ -116,6 +158,7 @@ impl AuditBuffer {
                 statement_hash,
                 decline_reason,
                 count,
+                headers: Vec::new(),
             };
             self.record_event(now, event);
         }
@@ -126,7 +169,7 @@ impl AuditBuffer {
     }
 
     pub fn is_full(&self) -> bool {
-        self.records.len().max(self.headers.len()) >= MAX_BUFFERED_RECORD_COUNT
+        self.records.len().max(self.headers.headers.len()) >= MAX_BUFFERED_RECORD_COUNT
     }
 
     /// Returns the write of the buffered records and headers, if there are any.

@@ -67,6 +67,7 @@ use self::{
     stored_bundles::StoredBundles,
 };
 pub use self::{
+    audit_buffer::HeaderBatch,
     header_blocks::{SpillStore, StoredBytes},
     jobs::{Job, JobResult},
     stored_bundles::BundleOperation,
@@ -109,8 +110,8 @@ pub enum Output {
     AppendAuditLog {
         batch_number: u64,
         records: Vec<Record>,
-        /// Sync these too, for the next process's [`SignerOptions::stored_headers`] (P6).
-        headers: Vec<Signed<RoundHeader>>,
+        /// For the next process's [`SignerOptions::stored_headers`] (P6).
+        headers: HeaderBatch,
     },
     /// Keep evidence against this signer.
     SaveEvidence {

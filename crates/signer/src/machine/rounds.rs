@@ -233,9 +233,9 @@ impl Signer {
             (self.audit_quota).add_bytes(self.now.monotonic, batch.owner.coordinator, byte_count);
         }
         let key = (statement.get_key(), decline_reason);
+        let can_log_repeats = self.audit_quota.low_free_bytes.is_none();
         let (batch_number, byte_count) =
-            self.audit_buffer
-                .record_statement(self.now, key, summary, batch.rounds.len());
+            (self.audit_buffer).record_statement(self.now, key, summary, can_log_repeats);
         (self.audit_quota).add_bytes(self.now.monotonic, batch.owner.coordinator, byte_count);
         self.schedule_flush();
         batch_number

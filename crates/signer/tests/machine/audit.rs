@@ -69,7 +69,8 @@ fn repeated_statement_waits_for_the_first_record_and_for_its_own_header() {
         assert_eq!(harness.metrics.shares.get(), share_count);
         sync_next_batch(&mut harness);
     }
-    assert_eq!(harness.audit_events.len(), 2);
+    let kinds = Vec::from_iter(harness.audit_events.iter().map(|event| event.get_kind()));
+    assert_eq!(kinds, ["signed", "repeated", "signed"]);
 }
 
 #[test]

@@ -409,9 +409,14 @@ fn logs_a_repeated_statement_once_with_a_count() {
         expect_share(&request_share(&mut harness, 0, "a"));
         harness.advance_time(Duration::from_millis(100));
     }
-    let [Event::Signed { statement }] = &harness.audit_events[..] else {
+    let [Event::Signed { statement }, attempts @ ..] = &harness.audit_events[..] else {
         panic!("{:?}", harness.audit_events);
     };
+    // Only the first further rounds are logged one by one, each with its header.
+    assert_eq!(attempts.len(), 16);
+    assert!(attempts.iter().all(|event| {
+        matches!(event, Event::Repeated { count: 1, headers, .. } if headers.len() == 1)
+    }));
     let authorization = Authorization {
         descriptor_hash: harness.peers.get_group(0).descriptor_hash,
         statement_hash: statement.statement_hash,
@@ -430,8 +435,8 @@ fn logs_a_repeated_statement_once_with_a_count() {
 
     harness.advance_time(Duration::from_secs(60));
     assert!(matches!(
-        harness.audit_events[1..],
-        [Event::Repeated { count: 49, .. }]
+        &harness.audit_events[17..],
+        [Event::Repeated { count: 33, headers, .. }] if headers.is_empty()
     ));
 }
 
@@ -452,13 +457,16 @@ fn logs_each_requester_of_a_statement_before_its_first_share() {
 #[test]
 fn shutdown_emits_buffered_records() {
     let mut harness = start_signer();
-    request_share(&mut harness, 0, "a");
+    for _ in 0..17 {
+        request_share(&mut harness, 0, "a");
+    }
     request_share(&mut harness, 1, "a");
+    assert_eq!(harness.audit_events.len(), 17);
     harness.signer.handle_shutdown(harness.now);
     harness.run_until_idle();
     assert!(matches!(
-        harness.audit_events[..],
-        [Event::Signed { .. }, Event::Repeated { count: 1, .. }]
+        harness.audit_events[17..],
+        [Event::Repeated { count: 1, .. }]
     ));
 }
 
