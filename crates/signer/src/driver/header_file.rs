@@ -240,9 +240,8 @@ fn read_region(file: &File, offset: u64) -> io::Result<Vec<Record>> {
     let length = file.metadata()?.len().saturating_sub(offset);
     let mut bytes = vec![0; length.min(REGION_BYTES) as usize];
     file.read_exact_at(&mut bytes, offset)?;
-    Ok(Vec::from_iter(
-        bytes.chunks_exact(RECORD_BYTES).filter_map(decode_record),
-    ))
+    let slots = (bytes.chunks_exact(RECORD_BYTES)).filter(|slot| **slot != [0; RECORD_BYTES]);
+    Ok(slots.filter_map(decode_record).collect())
 }
 
 fn decode_record(bytes: &[u8]) -> Option<Record> {
