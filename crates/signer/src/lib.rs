@@ -29,7 +29,7 @@ pub use hooks::{Cause, Incoming, Outgoing, SignedRound};
 pub use keyring::{Keyring, KeyringError};
 pub use machine::{
     BundleOperation, HeaderBatch, Job, JobResult, Output, Signer, SignerOptions, SpillStore,
-    StoredBytes, Time,
+    StatementLookup, StoredBytes, Time,
 };
 pub use metrics::Metrics;
 pub use policy::{Policy, PolicyHook, PolicyQuery, PolicyRules, PolicyVerdict, RateLimit};

@@ -498,3 +498,13 @@ fn index_of_release_0_4_0_hides_no_record_and_is_rebuilt() {
     assert_eq!(list_times(&search_digest(path, false)), [22]);
     assert_eq!(search_subject(path, 99).unwrap().read_segment_count, 1);
 }
+
+#[test]
+fn index_finds_the_statements_of_closed_segments() {
+    let hashes = [10, 171, 181, 190, 5_u64].map(|number| Hash::digest(&number.to_le_bytes()));
+    let directory = create_log(19);
+    assert!(find_indexed_statements(directory.path(), &hashes).is_err());
+    archive_segments(directory.path(), 19).unwrap();
+    let flags = find_indexed_statements(directory.path(), &hashes).unwrap();
+    assert_eq!(flags, [true, true, true, false, false]);
+}

@@ -11,16 +11,48 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use frostproof_protocol::Hash;
 use itertools::Itertools;
 
 use super::{
     index_file::{IndexFile, OFFSET_MASK, get_path, parse_file_name, read_archive_id, write_file},
     keys::{Key, SegmentKeys},
-    segment::get_archive_path,
+    segment::{get_archive_path, list_segments},
 };
 
 pub(super) const INDEX_DIRECTORY: &str = "index";
 const MERGED_FILE_COUNT: u64 = 16;
+/// The open segment, and the one that is being compressed.
+const MAX_UNINDEXED_SEGMENT_COUNT: usize = 2;
+
+/// Returns for each of `statement_hashes` whether an indexed segment of the log in `directory` has it.
+/// Fails if the index lacks more than the newest segments.
+pub(crate) fn find_indexed_statements(
+    directory: &Path,
+    statement_hashes: &[Hash],
+) -> io::Result<Vec<bool>> {
+    let index = Index::open(directory)?;
+    let mut segments = list_segments(directory)?
+        .into_keys()
+        .rev()
+        .skip(MAX_UNINDEXED_SEGMENT_COUNT);
+    if let Some(segment_index) = segments.find(|segment_index| !index.has_segment(*segment_index)) {
+        return Err(io::Error::other(format!(
+            "segment {segment_index} is not indexed"
+        )));
+    }
+    let fingerprints = (statement_hashes.iter())
+        .map(|hash| Key::StatementHash(&hash.to_string()).compute_fingerprint())
+        .collect_vec();
+    let mut flags = vec![false; fingerprints.len()];
+    for (start, end) in index.ranges {
+        let mut file = IndexFile::open(&index.directory, &(start..end))?;
+        for (is_found, fingerprint) in flags.iter_mut().zip(&fingerprints) {
+            *is_found = *is_found || !file.find_offsets(*fingerprint)?.is_empty();
+        }
+    }
+    Ok(flags)
+}
 
 /// A segment can match if it overlaps `unix_ms`, and has one fingerprint of each of `conditions`.
 pub(super) struct Query {

@@ -24,6 +24,7 @@ pub(crate) use archive::archive_segments;
 pub(crate) use head::HeadFile;
 pub use head::LostEnd;
 pub use history::read_history_page;
+pub(crate) use index::find_indexed_statements;
 pub(crate) use reader::read_last_headers;
 pub use reader::{AuditError, Entry, LogSummary, TornTail, read_log};
 pub use record::{AUDIT_LOG_VERSION, Event, JobSummary, Record, StatementSummary};

@@ -51,7 +51,9 @@ use self::{
     worker_pools::WorkerPools,
 };
 use crate::{
-    Config, Hooks, Metrics, Signer, SignerOptions, audit::AUDIT_DIRECTORY, metrics::ConditionGauge,
+    Config, Hooks, Metrics, Signer, SignerOptions,
+    audit::{AUDIT_DIRECTORY, find_indexed_statements},
+    metrics::ConditionGauge,
 };
 
 const RELOAD_RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -128,7 +130,11 @@ async fn serve(
         Vec::new()
     });
     stored_headers.append(&mut storage.take_recovered_headers());
+    let audit_directory = config.data_dir.join(AUDIT_DIRECTORY);
     let options = SignerOptions {
+        statement_lookup: Some(Arc::new(move |hashes| {
+            find_indexed_statements(&audit_directory, hashes)
+        })),
         stored_evidence_ids,
         stored_headers,
         spill_store: Some(Arc::new(SpillFile::new(config.data_dir.clone()))),

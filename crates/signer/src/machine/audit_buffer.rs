@@ -38,15 +38,21 @@ impl HeaderBatch {
     }
 }
 
+struct RecentStatement {
+    recorded_at: Duration,
+    /// The rounds after the first.
+    repeat_count: usize,
+}
+
 pub(super) struct AuditBuffer {
     records: Vec<Record>,
     headers: HeaderBatch,
     /// The number that `records` and `headers` will be written under. Numbers start at 1.
     batch_number: u64,
     synced_batch_number: u64,
-    /// The number of further rounds, by authorization hash, requester and outcome. The request id is
-    /// no part of the key, since a coordinator can invent any number of them.
-    recent_statements: RecentMap<(StatementKey, Option<PolicyReason>), usize>,
+    /// By authorization hash, requester and outcome. The request id is no part of the key, since a
+    /// coordinator can invent any number of them.
+    recent_statements: RecentMap<(StatementKey, Option<PolicyReason>), RecentStatement>,
     /// By group, statement hash and outcome.
     repeat_counts: BTreeMap<(Name, Hash, Option<PolicyReason>), u64>,
     repeat_deadline: Option<Duration>,
@@ -74,6 +80,16 @@ impl AuditBuffer {
         self.headers.headers.push(header);
     }
 
+    /// Returns `None` unless the statement was signed recently. Otherwise returns whether a further round
+    /// comes too late, or after too many, to be a further attempt at one request.
+    pub fn is_recent_replay(&self, now: Duration, key: StatementKey) -> Option<bool> {
+        let recent = self.recent_statements.get(&(key, None))?;
+        Some(
+            recent.repeat_count >= MAX_LOGGED_REPEAT_COUNT
+                || now >= recent.recorded_at + REPEAT_PERIOD,
+        )
+    }
+
     /// Records the rounds of `statement.headers`. Returns the number of the batch with which their shares
     /// may leave, and an estimate of the bytes that this call adds to the log.
     pub fn record_statement(
@@ -85,13 +101,17 @@ impl AuditBuffer {
     ) -> (u64, u64) {
         let ((_, decline_reason), round_count) = (key, statement.headers.len());
         let header_bytes = round_count * HEADER_BYTES;
-        let repeat_count = self.recent_statements.get_mut(&key).map(|count| {
-            *count += round_count;
-            *count
+        let repeat_count = self.recent_statements.get_mut(&key).map(|recent| {
+            recent.repeat_count += round_count;
+            recent.repeat_count
         });
         let byte_count = match repeat_count {
             None => {
-                self.recent_statements.insert(key, round_count - 1);
+                let recent = RecentStatement {
+                    recorded_at: now.monotonic,
+                    repeat_count: round_count - 1,
+                };
+                self.recent_statements.insert(key, recent);
                 let claims = statement.job.iter().flat_map(|job| &job.claims);
                 let texts = (statement.names.iter().chain(&statement.digests))
                     .chain(claims.flat_map(|(name, value)| [name, value]));

@@ -197,6 +197,7 @@ impl Signer {
         self.links.remove(peer);
         self.request_queue.remove_coordinator(peer);
         self.hook_queue.remove_coordinator(peer);
+        self.replay_detector.remove_coordinator(peer);
         self.job_tokens.remove_coordinator(peer);
         if let Some(limiter) = &mut self.rate_limiter {
             limiter.remove_coordinator(peer);

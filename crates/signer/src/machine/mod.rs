@@ -25,6 +25,7 @@ mod proof_checks;
 mod rate_limiter;
 mod recent_declines;
 mod recent_map;
+mod replays;
 mod request_queue;
 mod rounds;
 mod scheduler;
@@ -62,6 +63,7 @@ use self::{
     rate_limiter::RateLimiter,
     recent_declines::RecentDeclines,
     recent_map::RecentMap,
+    replays::ReplayDetector,
     request_queue::RequestQueue,
     shares::ShareQueue,
     stored_bundles::StoredBundles,
@@ -70,6 +72,7 @@ pub use self::{
     audit_buffer::HeaderBatch,
     header_blocks::{SpillStore, StoredBytes},
     jobs::{Job, JobResult},
+    replays::StatementLookup,
     stored_bundles::BundleOperation,
 };
 pub(crate) use self::{
@@ -139,6 +142,8 @@ pub struct SignerOptions {
     pub stored_headers: Vec<Signed<RoundHeader>>,
     /// Takes the older headers of a long window, which otherwise stay in memory.
     pub spill_store: Option<Arc<dyn SpillStore>>,
+    /// Without it, a statement counts as new on a low disk unless memory has its record.
+    pub statement_lookup: Option<Arc<StatementLookup>>,
     /// The most jobs of rounds that run at once for each class. With 0, all rounds run inline.
     pub worker_count: usize,
 }
@@ -173,6 +178,7 @@ pub struct Signer {
     share_queue: ShareQueue,
     audit_buffer: AuditBuffer,
     audit_quota: AuditQuota,
+    replay_detector: ReplayDetector,
     is_audit_log_available: bool,
 
     /// The last term that each connected gateway announced, in the order of the announcements. A follower
@@ -227,6 +233,7 @@ impl Signer {
             share_queue: ShareQueue::default(),
             audit_buffer: AuditBuffer::new(),
             audit_quota: AuditQuota::default(),
+            replay_detector: ReplayDetector::new(options.statement_lookup),
             is_audit_log_available: true,
             gateway_terms: Vec::new(),
             deferred_listings: BTreeMap::new(),
@@ -426,7 +433,8 @@ impl Signer {
             .rate_limiter
             .iter_mut()
             .flat_map(RateLimiter::take_batches);
-        for batch in limited_batches.chain(self.hook_queue.take_batches()) {
+        let batches = limited_batches.chain(self.hook_queue.take_batches());
+        for batch in batches.chain(self.replay_detector.take_batches()) {
             self.request_queue.requeue_batch(batch);
         }
         if policy.rate_limit != self.policy.rate_limit {

@@ -14,6 +14,7 @@ use super::{
     Output, Signer, Time,
     hook_queue::HookEvent,
     rate_limiter::Admission,
+    replays::ReplayStatus,
     verification::{RoundBatch, Verification, VerifiedRound},
 };
 use crate::{PolicyVerdict, audit::StatementSummary};
@@ -64,7 +65,7 @@ impl Signer {
         }
     }
 
-    fn approve_batch(&mut self, batch: RoundBatch) {
+    pub(super) fn approve_batch(&mut self, batch: RoundBatch) {
         let Some(batch) = self.check_batch(batch) else {
             return;
         };
@@ -100,14 +101,12 @@ impl Signer {
         }
     }
 
-    /// Declines the rounds that fail `check_round`, and returns the others.
+    /// Declines the rounds that fail `check_round`, and returns the others, unless they wait for a lookup.
     fn check_batch(&mut self, mut batch: RoundBatch) -> Option<RoundBatch> {
-        let active_coordinators = self.links.keys().filter(|key| !self.bans.contains_key(key));
-        let is_over_quota = (self.audit_quota).check_exceeded(
-            self.now.monotonic,
-            &batch.owner.coordinator,
-            active_coordinators,
-        );
+        let status = self.get_replay_status(&batch);
+        let is_over_quota = status == ReplayStatus::Replay
+            && (self.audit_quota)
+                .check_replays_exceeded(self.now.monotonic, batch.owner.coordinator);
         batch.rounds.retain(|round| {
             (self.check_round(round, is_over_quota))
                 .inspect_err(|reason| {
@@ -115,7 +114,12 @@ impl Signer {
                 })
                 .is_ok()
         });
-        (!batch.rounds.is_empty()).then_some(batch)
+        let batch = (!batch.rounds.is_empty()).then_some(batch)?;
+        if status == ReplayStatus::NeedsLookup {
+            self.queue_lookup(batch);
+            return None;
+        }
+        Some(batch)
     }
 
     fn check_round(&self, round: &VerifiedRound, is_over_quota: bool) -> Result<(), DeclineReason> {
@@ -228,15 +232,22 @@ impl Signer {
             package_hash: batch.rounds[0].header.body.package_hash,
             headers: batch.rounds.iter().map(|round| round.header).collect(),
         };
-        if let Some(job) = &statement.job {
-            let byte_count = self.job_tokens.record_use(job);
-            (self.audit_quota).add_bytes(self.now.monotonic, batch.owner.coordinator, byte_count);
-        }
+        let proof_bytes = (statement.job.as_ref()).map_or(0, |job| self.job_tokens.record_use(job));
         let key = (statement.get_key(), decline_reason);
-        let can_log_repeats = self.audit_quota.low_free_bytes.is_none();
-        let (batch_number, byte_count) =
+        let status = self.get_replay_status(batch);
+        let can_log_repeats = status == ReplayStatus::Unlimited;
+        let (batch_number, record_bytes) =
             (self.audit_buffer).record_statement(self.now, key, summary, can_log_repeats);
-        (self.audit_quota).add_bytes(self.now.monotonic, batch.owner.coordinator, byte_count);
+        self.audit_quota.add_bytes(
+            self.now.monotonic,
+            batch.owner.coordinator,
+            proof_bytes + record_bytes,
+            status == ReplayStatus::Replay,
+        );
+        if self.audit_quota.low_free_bytes.is_some() {
+            self.replay_detector
+                .add_logged_statement(statement.statement_hash);
+        }
         self.schedule_flush();
         batch_number
     }

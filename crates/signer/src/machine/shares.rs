@@ -127,6 +127,9 @@ impl Signer {
                 "the audit log's disk is below limits.min_free_disk_bytes"
             );
         }
+        if !is_low {
+            self.replay_detector.forget_statements();
+        }
         self.audit_quota.low_free_bytes = is_low.then_some(free_bytes);
         self.metrics.disk_low.set(is_low.into());
     }

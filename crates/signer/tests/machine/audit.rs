@@ -2,7 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use frostproof_signer::Output;
+use frostproof_signer::{Output, StatementLookup};
 
 use super::*;
 
@@ -88,12 +88,37 @@ fn declines_a_held_share_when_the_log_fails() {
 /// A 64th of this holds about 14 records.
 const LOW_FREE_BYTES: u64 = 64 * 17_000;
 
+/// The index of its log has every statement, so each one is a replay.
 fn start_with_coordinators(coordinator_count: usize, free_bytes: u64) -> Harness {
+    start_with_lookup(
+        coordinator_count,
+        free_bytes,
+        Arc::new(|hashes| Ok(vec![true; hashes.len()])),
+    )
+}
+
+fn start_with_empty_index(coordinator_count: usize) -> Harness {
+    start_with_lookup(
+        coordinator_count,
+        LOW_FREE_BYTES,
+        Arc::new(|hashes| Ok(vec![false; hashes.len()])),
+    )
+}
+
+fn start_with_lookup(
+    coordinator_count: usize,
+    free_bytes: u64,
+    lookup: Arc<StatementLookup>,
+) -> Harness {
     let peers = Peers::new(&DealerOptions {
         coordinator_count,
         ..DealerOptions::default()
     });
-    let mut harness = Harness::start(Arc::new(peers), SignerOptions::default());
+    let options = SignerOptions {
+        statement_lookup: Some(lookup),
+        ..SignerOptions::default()
+    };
+    let mut harness = Harness::start(Arc::new(peers), options);
     harness.signer.set_free_disk_bytes(free_bytes);
     harness
 }
@@ -123,9 +148,11 @@ fn cycle_of_replayed_authorizations_is_declined_only_while_the_disk_is_low() {
     let mut harness = start_with_coordinators(2, u64::MAX);
     assert_eq!(count_shares(&mut harness, [0], 0..4097), [4097]);
     assert_eq!(count_shares(&mut harness, [0], 0..10), [10]);
-    harness.signer.set_free_disk_bytes(100 << 20);
-    assert_eq!(count_shares(&mut harness, [0, 1], 10..20), [0, 10]);
-    assert_eq!(harness.audit_events.len(), 4097 + 10 + 10);
+    harness.advance_time(Duration::from_secs(60));
+    harness.signer.set_free_disk_bytes(LOW_FREE_BYTES);
+    assert_eq!(count_shares(&mut harness, [0], 10..20), [8]);
+    assert_eq!(count_shares(&mut harness, [0, 1], 20..30), [0, 10]);
+    assert_eq!(harness.audit_events.len(), 4097 + 10 + 8 + 10);
     assert_eq!(harness.metrics.disk_low.get(), 1);
     harness.signer.set_free_disk_bytes(u64::MAX);
     assert_eq!(count_shares(&mut harness, [0], 10..20), [10]);
@@ -134,12 +161,12 @@ fn cycle_of_replayed_authorizations_is_declined_only_while_the_disk_is_low() {
 #[test]
 fn two_coordinators_cannot_fill_a_low_disk_by_alternating() {
     let mut harness = start_with_coordinators(3, LOW_FREE_BYTES);
-    assert_eq!(count_shares(&mut harness, [0, 1], 0..100), [15, 15]);
-    assert_eq!(count_shares(&mut harness, [2], 0..30), [30]);
+    assert_eq!(count_shares(&mut harness, [0, 1], 0..100), [16, 16]);
+    assert_eq!(count_shares(&mut harness, [2], 0..50), [40]);
     harness.advance_time(Duration::from_secs(59 * 60));
-    assert_eq!(count_shares(&mut harness, [2], 30..31), [0]);
+    assert_eq!(count_shares(&mut harness, [2], 50..51), [0]);
     harness.advance_time(Duration::from_secs(60));
-    assert_eq!(count_shares(&mut harness, [0, 1], 100..200), [15, 15]);
+    assert_eq!(count_shares(&mut harness, [0, 1], 100..200), [16, 16]);
 }
 
 #[test]
@@ -150,7 +177,7 @@ fn counted_repeats_use_up_the_quota_too() {
         share_counts.extend(count_shares(&mut harness, [0], 0..10));
         harness.advance_time(Duration::from_secs(60));
     }
-    assert_eq!(share_counts, [10, 10, 10, 2, 0]);
+    assert_eq!(share_counts, [10, 10, 10, 5, 0]);
 }
 
 #[test]
@@ -162,14 +189,48 @@ fn balanced_load_and_a_sole_coordinator_are_served_on_a_low_disk() {
     assert_eq!(count_shares(&mut harness, [0], 100..400), [300]);
 }
 
-/// Coordinator 1 is connected, and starts no round.
+/// Coordinator 1 is connected, and starts no round. The second pass makes further attempts.
 #[test]
-#[should_panic(expected = "known issue: the only working coordinator is declined")]
-fn known_issue_k10_idle_coordinator_stops_the_other_on_a_low_disk() {
-    let mut harness = start_with_coordinators(2, LOW_FREE_BYTES);
+fn idle_coordinator_stops_no_new_statement_on_a_low_disk() {
+    let mut harness = start_with_empty_index(2);
+    assert_eq!(count_shares(&mut harness, [0], 0..100), [100]);
+    assert_eq!(count_shares(&mut harness, [0], 0..100), [100]);
+}
+
+#[test]
+fn coordinator_whose_replays_are_declined_still_signs_new_statements() {
+    let mut harness = start_with_empty_index(2);
+    assert_eq!(count_shares(&mut harness, [0], 0..4200), [4200]);
+    assert_eq!(count_shares(&mut harness, [0], 0..100), [8]);
+    assert_eq!(count_shares(&mut harness, [0], 4200..4210), [10]);
+    assert_eq!(count_shares(&mut harness, [0], 4200..4210), [10]);
+    let share_count: usize = (0..100)
+        .map(|_| count_shares(&mut harness, [0], 4300..4301)[0])
+        .sum();
+    assert_eq!(share_count, 17);
+}
+
+#[test]
+fn failed_lookup_counts_as_a_replay() {
+    let lookup = Arc::new(|_: &[_]| Err(std::io::Error::other("the index is damaged")));
+    let mut harness = start_with_lookup(2, LOW_FREE_BYTES, lookup);
+    assert_eq!(count_shares(&mut harness, [0], 0..100), [16]);
+}
+
+#[test]
+fn rounds_that_wait_for_a_lookup_end_with_their_link() {
+    let mut harness = start_with_empty_index(2);
+    assert_eq!(count_shares(&mut harness, [0], 0..20), [20]);
+    harness.held_jobs = Some(Vec::new());
+    queue_statements(&mut harness, 0, &["a", "b"]);
+    harness.reconnect_coordinator(0);
+    queue_statements(&mut harness, 0, &["b", "c", "d"]);
+    let [job] = harness.held_jobs.take().unwrap().try_into().unwrap();
+    assert_eq!(harness.replies, []);
+    harness.signer.handle_job_result(harness.now, job.run());
+    harness.run_until_idle();
     assert_eq!(
-        count_shares(&mut harness, [0], 0..100),
-        [100],
-        "known issue: the only working coordinator is declined"
+        Vec::from_iter(harness.replies.iter().map(expect_share)).len(),
+        3
     );
 }
