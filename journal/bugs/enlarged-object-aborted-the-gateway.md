@@ -8,7 +8,7 @@
 
 **Fix.** The record gives the size before compression and the number of blocks, which bound the file for any compressor. A larger one is damaged, and is not read. The body is streamed up to the announced length.
 
-**Still so.** `object_store` reads the body of an error or a listing whole, so a hostile server can still use memory in proportion to what it really sends.
+**Still so.** `object_store` reads the body of an error or a listing whole, so a hostile server could still use memory in proportion to what it really sent, until [a later fix](object-store-responses-had-no-limit.md).
 
 **Cost.** None measured.
 

@@ -38,12 +38,39 @@ The other commands were read for the same mistake. `Tick`, `SetRetention`, `Prun
 `AddToken`, `ArchiveToken`, `Ban`, `ImportExclusion`, `SaveEnrollment`, `StartRunningTime` and the raise cannot be undone, and `MoveToSegments` changes no answer.
 A late `OpenCase` can reopen a case that a ban dismissed: its check for a ban never matches, by design, and the members' answers then decide (P6). Its comment said otherwise.
 
+## Calls without a header
+
+Each is bound to what its gateway had applied when it read the call, before the read barrier. That covers a gateway that is suspended during the call, a slow body, and a resumed gateway that reads its sockets before it has caught up.
+A gateway that merely lagged sees the same change, so the answer is 503 and not 412 or 404.
+The first version failed every such call, and two tests of lagging gateways showed that it broke a script that calls two gateways in a row. So the call must also have waited a second, or the running time must have advanced by 2 s.
+
+| call | fails if, since its arrival | option that lost |
+| --- | --- | --- |
+| Cancellation | The request was accepted, and retention can have deleted an earlier one with that id. The id filter says whether the store can have had one. | Comparing `accepted_at_unix_ms` with the arrival uses two clocks. Any deletion during the call would fail ordinary cancellations, since a loaded cluster deletes at each tick. |
+| Retention, public shares | The revision has changed. | |
+| Adding a publisher | Publishers have changed, and an equal one is stored or removed. | Any change would fail a script that removes one publisher and adds another through two gateways. |
+| Issuing a token | Never. Nobody receives the late copy's secret. | |
+
+No more is possible. Take a call that a proxy holds until after later calls, and a run in which the client sends the same bytes at that later moment. The gateways receive the same input in both, and must obey it in the second.
+Requiring the headers would end every program that follows the documents of 0.4.0.
+
+## Commands below version 5
+
+A command of version 4 cannot expire, and its effect must stay as in 0.4.0. So the proposer checks the expiry itself, just before it hands the proposal to the log, against a state that a barrier has confirmed within 2 s.
+The log's own timeout bounds the rest. A suspension between that check and the start of that timeout remains, since any check by the sender has an instant after it, and a leader of 0.4.0 makes none.
+
+| option that lost | reason |
+| --- | --- |
+| A barrier for each proposal | A second round trip for each request during an upgrade, and the same instant remains. |
+| An upgraded leader deletes nothing below version 5 | A leader of 0.4.0 still does, and a long upgrade would fill the disks. |
+
+A gateway of 0.3.0 passes on results that name only the request's id (K26). Its code is fixed, and so is what a replica does with that command. An upgraded leader could drop it, but such a leader deletes nothing at version 3.
+
 ## What remains
 
 - A submission that reaches a gateway after retention has deleted its request is a new use of the key. Telling it apart needs a read before each client's first submission, or the client's clock.
-- A caller that omits the headers, and a gateway of 0.4.0, behave as before.
+- A gateway of 0.4.0 behaves as before.
 - A call of which no attempt succeeded has an unknown outcome, and can still take effect once.
-- At version 4, a gateway that is suspended just before it proposes can store a deleted request again. At version 3, so can its cancellation refuse a later request. Those versions have no command that could prevent it.
-- While a publisher's rule is being replaced, a late `WithJob` can name the earlier rule until the job's next submission.
+- K17, K26 and K33, as above.
 
 **Cost.** 10 bytes in the log for each request, 18 for a job's, and one allocation; the time was not measured. Cancelling, setting the period and uploading shares each take one more call.

@@ -9,9 +9,11 @@ use std::{
 };
 
 use frostproof_node::get_unix_ms;
-use frostproof_protocol::Priority;
+use frostproof_protocol::{Manifest, Priority};
 use frostproof_replication::ProposalClass;
-use frostproof_store::{CallerIdentity, Command, JobRecord, TokenRecord, pack_commands};
+use frostproof_store::{
+    CallerIdentity, Command, JobRecord, Response, RuleChoice, TokenRecord, pack_commands,
+};
 use tokio::{
     sync::oneshot,
     time::{Instant, sleep, timeout},
@@ -20,7 +22,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     acceptance::{
-        Acceptor, Answer, Authorizer, CallSize, LookUp, Output, Proposal, Submission, WindowPermit,
+        Acceptor, Answer, AuthorizedProposal, Authorizer, CallSize, LookUp, Output, Proposal,
+        Submission, WindowPermit,
     },
     authentication::Caller,
     config::AdmissionLimits,
@@ -154,7 +157,7 @@ impl AcceptanceDriver {
                     .await;
             }
             if let Some((token, job)) = renewal {
-                Box::pin(driver.renew_job(&mut answers, &token, job)).await;
+                Box::pin(driver.renew_job(&mut answers, &token, job, &manifest)).await;
             }
             // Each rejection follows the read barrier of a look-up, or the apply of its own command.
             for problem in answers
@@ -205,7 +208,13 @@ impl AcceptanceDriver {
 
     /// Stores the job's renewed ID token if the call has repeated a pending request of that job. Such a
     /// repetition has no command of its own, and its request would be refused when the earlier token ends.
-    async fn renew_job(&self, answers: &mut [Answer], token: &TokenRecord, job: Arc<JobRecord>) {
+    async fn renew_job(
+        &self,
+        answers: &mut [Answer],
+        token: &TokenRecord,
+        job: Arc<JobRecord>,
+        manifest: &Manifest,
+    ) {
         let needs_job = |answer: &Answer| {
             answer.as_ref().is_ok_and(|request| {
                 request.is_replayed
@@ -217,12 +226,21 @@ impl AcceptanceDriver {
         if !answers.iter().any(needs_job) || self.state.reader.has_job(&job) {
             return;
         }
-        let expiry = self.state.reader.create_command_expiry(Some(&job));
-        let command = Command::from_job(job.clone()).set_expiry(expiry);
-        if let Err(problem) = self.proposer.propose_authorized(token, command).await {
-            (answers.iter_mut().filter(|answer| needs_job(answer)))
-                .for_each(|answer| *answer = Err(problem.clone()));
-        }
+        let reader = &self.state.reader;
+        let command = Command::from_job(job.clone()).guard_submission(
+            reader.create_command_expiry(Some(&job)),
+            Some(RuleChoice::new(&job, manifest.get_digest())),
+            reader.get_command_version(),
+        );
+        let problem = match self.proposer.propose_authorized(token, command).await {
+            Ok(Response::Conflict) => {
+                Problem::from_unavailable("an edition was committed during the call")
+            }
+            Ok(_) => return,
+            Err(problem) => problem,
+        };
+        (answers.iter_mut().filter(|answer| needs_job(answer)))
+            .for_each(|answer| *answer = Err(problem.clone()));
     }
 
     /// Replaces `group_not_found` for each group that the cluster had used by `instant`.
@@ -292,6 +310,12 @@ impl AcceptanceDriver {
             Priority::Normal => ProposalClass::Live,
             Priority::Backfill => ProposalClass::Backfill,
         };
+        if let Err(problem) = self.check_expiries(&proposal).await {
+            let handle_failure = |acceptor: &mut Acceptor<_>| {
+                acceptor.handle_commit(proposal, Err(problem), Duration::ZERO)
+            };
+            return self.update_acceptor(handle_failure);
+        }
         let started_at = Instant::now();
         let result = self
             .proposer
@@ -299,6 +323,21 @@ impl AcceptanceDriver {
             .await;
         let duration = started_at.elapsed();
         self.update_acceptor(|acceptor| acceptor.handle_commit(proposal, result, duration));
+    }
+
+    /// During an upgrade, stops a proposal that has waited here while retention may have deleted another
+    /// gateway's copy of one of its requests.
+    async fn check_expiries(&self, proposal: &AuthorizedProposal) -> Result<(), Problem> {
+        if !proposal.lacks_expiries() {
+            return Ok(());
+        }
+        Box::pin(self.state.barrier.bound_lag()).await?;
+        match proposal.has_expired(&self.state.reader) {
+            true => Err(Problem::from_unavailable(
+                "the call has outlasted the retention period or its job",
+            )),
+            false => Ok(()),
+        }
     }
 
     async fn hold_permit(self: Arc<Self>, duration: Duration, permit: WindowPermit) {

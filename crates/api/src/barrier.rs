@@ -92,6 +92,13 @@ impl ReadBarrier {
         false
     }
 
+    /// Waits for a barrier unless the probes of [`Self::is_lagging`] are on time, as after an idle period
+    /// or a suspension of this process.
+    pub async fn bound_lag(&self) -> Result<(), Problem> {
+        let now = Instant::now();
+        (self.synchronize(now.checked_sub(2 * MAX_LAG).unwrap_or(now))).await
+    }
+
     async fn run_barrier(&self) -> Result<(), LogError> {
         let started_at = Instant::now();
         self.log.read_barrier().await?;

@@ -2,8 +2,10 @@
 //! client has repeated it elsewhere and has made later calls.
 
 use axum::{extract::FromRequestParts, http::request::Parts};
+use frostproof_store::StoreReader;
 
 use crate::{
+    arrival::ArrivalRevision,
     extract::parse_header,
     problem::{ErrorCode, Problem},
 };
@@ -16,7 +18,12 @@ pub(crate) struct ExpectedRevision(pub Option<u64>);
 
 impl ExpectedRevision {
     /// The caller's command must conflict unless `stored_revision` is still the stored one.
-    pub fn check_revision(self, stored_revision: u64) -> Result<(), Problem> {
+    pub fn check_revision(
+        self,
+        arrival: ArrivalRevision,
+        reader: &StoreReader,
+        stored_revision: u64,
+    ) -> Result<(), Problem> {
         match self.0 {
             Some(expected) if expected != stored_revision => Err(Problem::new(
                 ErrorCode::RevisionChanged,
@@ -24,7 +31,8 @@ impl ExpectedRevision {
                     "{REVISION_FIELD} is {expected}, but the stored revision is {stored_revision}: another call has changed the value"
                 ),
             )),
-            _ => Ok(()),
+            Some(_) => Ok(()),
+            None => arrival.check_revision(reader, stored_revision),
         }
     }
 }

@@ -17,6 +17,7 @@
 
 pub mod acceptance;
 mod acceptance_driver;
+mod arrival;
 mod authentication;
 mod barrier;
 mod body;

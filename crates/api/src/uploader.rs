@@ -9,6 +9,7 @@ use frostproof_store::{Command, PublicSharesRecord, Response};
 use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
+    arrival::ArrivalRevision,
     body::parse_body,
     expected_revision::ExpectedRevision,
     jobs::{JobClass, Jobs},
@@ -112,6 +113,7 @@ pub(crate) fn create_public_shares_command(
     signer: &SignerEntry,
     json: &[u8],
     expected_revision: ExpectedRevision,
+    arrival: ArrivalRevision,
 ) -> Result<Option<Command>, Problem> {
     let mut upload: PublicShares = parse_body(json)?;
     upload
@@ -130,7 +132,7 @@ pub(crate) fn create_public_shares_command(
     if is_stored || stored.as_ref() == Some(&upload) {
         return Ok(None);
     }
-    expected_revision.check_revision(stored_revision)?;
+    expected_revision.check_revision(arrival, &state.reader, stored_revision)?;
     let json = serde_json::to_vec(&upload).expect("every map has string keys");
     if json.len() > MAX_UPLOAD_BYTES {
         let detail = format!(

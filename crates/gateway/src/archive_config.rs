@@ -16,7 +16,7 @@ use object_store::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::upload_checksum::ChecksumConnector;
+use crate::{response_limit::LimitedConnector, upload_checksum::ChecksumConnector};
 
 const DEFAULT_MAX_LOCAL_BYTES: u64 = 16 << 30;
 
@@ -145,7 +145,7 @@ impl ArchiveConfig {
         let mut builder = AmazonS3Builder::new()
             .with_access_key_id(key_id)
             .with_secret_access_key(secret_key)
-            .with_http_connector(ChecksumConnector)
+            .with_http_connector(LimitedConnector(ChecksumConnector))
             // Some compatible servers lack DeleteObjects, and each call deletes one object anyway.
             .with_disable_bulk_delete(true)
             // `Archive` bounds each call, and its callers repeat one.
@@ -215,6 +215,38 @@ mod tests {
         let store = config.create_object_store(|_| Some("key".into())).unwrap();
         store.put(&"name".into(), "abc".into()).await.unwrap();
         store.delete(&"name".into()).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn only_an_object_may_have_a_large_response() {
+        const BODY_BYTES: usize = 9 << 20;
+        let respond = async |uri: http::Uri| {
+            let status = match uri.path() {
+                "/bucket/denied" => StatusCode::FORBIDDEN,
+                _ => StatusCode::OK,
+            };
+            let padding = " ".repeat(BODY_BYTES);
+            (
+                status,
+                format!("<ListBucketResult>{padding}</ListBucketResult>"),
+            )
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, Router::new().fallback(respond)).into_future());
+
+        let settings = serde_json::json!({"url": "s3://bucket", "endpoint": endpoint});
+        let config: ArchiveConfig = serde_json::from_value(settings).unwrap();
+        let store = config.create_object_store(|_| Some("key".into())).unwrap();
+        let object = store.get(&"name".into()).await.unwrap();
+        assert!(object.bytes().await.unwrap().len() > BODY_BYTES);
+        for result in [
+            store.get(&"denied".into()).await.map(drop),
+            store.list_with_delimiter(None).await.map(drop),
+        ] {
+            let message = format!("{result:?}");
+            assert!(message.contains("LengthLimitError"), "{message:.200}");
+        }
     }
 
     #[test]

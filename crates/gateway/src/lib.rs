@@ -34,6 +34,7 @@ mod job_tokens;
 mod metrics;
 mod omissions;
 mod reports;
+mod response_limit;
 mod spare_members;
 mod stall_hints;
 mod timekeeper;

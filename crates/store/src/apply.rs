@@ -45,11 +45,14 @@ impl Applier<'_> {
                 };
             }
             Command::UnlessExpired { expiry, command } => {
-                let running_ms = self.running_time.running_ms;
-                let has_expired = self.totals.pruned_count > expiry.sequence
-                    || (expiry.running_ms).is_some_and(|end_ms| end_ms <= running_ms);
-                return match has_expired {
+                return match expiry.has_passed(&self.totals, self.running_time.running_ms) {
                     true => Ok(Response::Unchanged),
+                    false => self.apply(*command),
+                };
+            }
+            Command::UnlessRuleReplaced { choice, command } => {
+                return match self.has_other_rule(&choice)? {
+                    true => self.apply_in_edition(choice.edition_digest, *command),
                     false => self.apply(*command),
                 };
             }

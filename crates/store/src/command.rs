@@ -11,7 +11,7 @@ use frostproof_protocol::{
 use crate::{
     CaseAnswers, CaseKey, CaseRecord, JobRecord, LocalRunningTime, MemberKey, Outcome,
     PublicSharesRecord, PublicationId, RecordChange, Request, RequestOrigin, RetentionPolicy,
-    SpareReport, StoreReader, TokenRecord, keys::encode_value,
+    RuleChoice, SpareReport, StoreReader, TokenRecord, Totals, keys::encode_value,
 };
 
 /// The newest command version. Version 1 ends with [`Command::Prune`], and version 2 with
@@ -20,8 +20,8 @@ use crate::{
 pub const COMMAND_VERSION: u32 = frostproof_replication::FEATURE_VERSION;
 /// The command version of [`Command::FinishAt`].
 pub const FINISH_AT_COMMAND_VERSION: u32 = 4;
-/// The command version of [`Command::UnlessExpired`].
-const EXPIRY_COMMAND_VERSION: u32 = 5;
+/// The command version of [`Command::UnlessExpired`] and [`Command::UnlessRuleReplaced`].
+pub const EXPIRY_COMMAND_VERSION: u32 = 5;
 
 /// The variant index is the format version of a log entry: add variants, never change one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -189,6 +189,12 @@ pub enum Command {
     AcceptLoss {
         unix_ms: Option<u64>,
     },
+    /// Applies `command`, which may store a job under `choice`. Conflicts if that job is stored under
+    /// another rule, and the edition of `choice` is not the committed one. Needs version 5.
+    UnlessRuleReplaced {
+        choice: Box<RuleChoice>,
+        command: Box<Command>,
+    },
 }
 
 /// A stored request or job makes a second copy of its command ineffective, but only until it is
@@ -221,14 +227,32 @@ impl Command {
         }
     }
 
-    /// `expiry` is the result of [`StoreReader::create_command_expiry`].
-    pub fn set_expiry(self, expiry: Option<CommandExpiry>) -> Self {
-        match expiry {
-            Some(expiry) => Self::UnlessExpired {
-                expiry,
+    /// Adds the conditions of a command that stores a request or a job, as far as `command_version` has them.
+    /// `choice` is set if a job has authorized the request.
+    pub fn guard_submission(
+        self,
+        expiry: CommandExpiry,
+        choice: Option<RuleChoice>,
+        command_version: u32,
+    ) -> Self {
+        let has_expiry = command_version >= EXPIRY_COMMAND_VERSION;
+        let command = match choice {
+            Some(choice) if has_expiry => Self::UnlessRuleReplaced {
+                choice: Box::new(choice),
+                command: Box::new(self),
+            },
+            Some(choice) => Self::InEdition {
+                digest: choice.edition_digest,
                 command: Box::new(self),
             },
             None => self,
+        };
+        match has_expiry {
+            true => Self::UnlessExpired {
+                expiry,
+                command: Box::new(command),
+            },
+            false => command,
         }
     }
 
@@ -251,16 +275,23 @@ impl Command {
 }
 
 impl StoreReader {
-    /// Returns the expiry of a command that stores a request of `job`, or `None` until all gateways
-    /// know it. Call it before looking for a stored request with the same id.
-    pub fn create_command_expiry(&self, job: Option<&JobRecord>) -> Option<CommandExpiry> {
+    /// Returns the expiry of a command that stores a request of `job`. Call it before looking for
+    /// a stored request with the same id.
+    pub fn create_command_expiry(&self, job: Option<&JobRecord>) -> CommandExpiry {
         let working_set = self.lock();
         let running_ms = working_set.running_time.running_ms;
-        (working_set.command_version >= EXPIRY_COMMAND_VERSION).then(|| CommandExpiry {
+        CommandExpiry {
             // A request that is pending or not yet stored has at least this sequence.
             sequence: working_set.get_first_pending_sequence(),
             running_ms: job.map(|job| running_ms.saturating_add(job.lifetime_ms)),
-        })
+        }
+    }
+}
+
+impl CommandExpiry {
+    pub fn has_passed(&self, totals: &Totals, running_ms: u64) -> bool {
+        totals.pruned_count > self.sequence
+            || (self.running_ms).is_some_and(|end_ms| end_ms <= running_ms)
     }
 }
 

@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use frostproof_protocol::{PublicKey, wire::JobToken};
+use frostproof_protocol::{Hash, PublicKey, wire::JobToken};
 
 use crate::{RefusalCode, StoreEvent, StoreReader, apply::Applier, keys::Table};
 
@@ -22,6 +22,24 @@ pub struct StoredJob {
     pub record: Arc<JobRecord>,
     /// In running time. The first tick after the record's commit sets it.
     expiry_ms: Option<u64>,
+}
+
+/// The rule that a gateway has chosen for a job, among those that one edition lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RuleChoice {
+    job_key: PublicKey,
+    publisher_key: PublicKey,
+    pub(crate) edition_digest: Hash,
+}
+
+impl RuleChoice {
+    pub fn new(job: &JobRecord, edition_digest: Hash) -> Self {
+        Self {
+            job_key: job.token.job_key,
+            publisher_key: job.token.publisher_key,
+            edition_digest,
+        }
+    }
 }
 
 impl JobRecord {
@@ -42,6 +60,11 @@ impl Applier<'_> {
             });
         }
         Ok(())
+    }
+
+    pub(crate) fn has_other_rule(&self, choice: &RuleChoice) -> io::Result<bool> {
+        let stored = self.read_job(&choice.job_key)?;
+        Ok(stored.is_some_and(|stored| stored.record.token.publisher_key != choice.publisher_key))
     }
 
     /// Starts the lifetimes of new jobs, and removes those that have ended, with their pending requests.

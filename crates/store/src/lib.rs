@@ -69,7 +69,10 @@ pub use backup::{BackupFile, BackupSegments, BackupSummary};
 pub use cluster_view::{
     ClusterView, CoordinatorView, GroupAvailability, Outage, OutageKind, SlowSignerView,
 };
-pub use command::{COMMAND_VERSION, Command, CommandExpiry, FINISH_AT_COMMAND_VERSION, Response};
+pub use command::{
+    COMMAND_VERSION, Command, CommandExpiry, EXPIRY_COMMAND_VERSION, FINISH_AT_COMMAND_VERSION,
+    Response,
+};
 pub use editions::{
     BlobKey, EDITION_CHUNK_BYTES, EDITION_COMMAND_VERSION, EditionCommands, EditionHead,
     PublicationId, RecordChange, RecordKey, StoredEdition,
@@ -78,7 +81,7 @@ pub use enrollments::GroupEnrollment;
 pub use event_feed::{EventCursor, EventKind, EventPage, FeedEvent, TokenSummary};
 pub use group_binding::GroupBinding;
 pub use group_census::SpareMemberCounts;
-pub use job_table::{JobRecord, StoredJob};
+pub use job_table::{JobRecord, RuleChoice, StoredJob};
 pub use listing::Page;
 pub use load_table::{LoadTable, PendingLoad, PriorityLoads};
 pub use log_search::LoggedEntries;

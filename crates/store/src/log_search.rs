@@ -294,6 +294,7 @@ fn remove_conditions(command: &Command) -> &Command {
         Command::Authorized { command, .. }
         | Command::InEdition { command, .. }
         | Command::UnlessExpired { command, .. }
+        | Command::UnlessRuleReplaced { command, .. }
         | Command::WithJob { command, .. } => remove_conditions(command),
         command => command,
     }

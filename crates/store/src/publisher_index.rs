@@ -48,6 +48,11 @@ impl PublisherIndex {
 }
 
 impl StoreReader {
+    /// Increases, within this process, with each addition or removal of a publisher and each snapshot.
+    pub fn get_publisher_change_count(&self) -> u64 {
+        self.lock().publisher_change_count
+    }
+
     pub fn has_issuer(&self, issuer: &str) -> bool {
         self.lock().publishers.0.contains_key(issuer)
     }

@@ -256,6 +256,7 @@ impl<B: Backend> Store<B> {
         segment_writer.incarnation = incarnation.unwrap_or_default();
         recent.visible_sequences = totals.pruned_count..totals.accepted_count;
         *self.reader.lock_recent() = recent;
+        working_set.publisher_change_count = self.reader.get_publisher_change_count() + 1;
         *self.reader.lock() = working_set;
         self.reader.feed_changes.send_replace(());
         self.segment_writer = segment_writer;

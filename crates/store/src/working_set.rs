@@ -89,6 +89,7 @@ pub(crate) struct WorkingSet {
     pub(crate) tokens: HashMap<Hash, Arc<TokenRecord>>,
     pub(crate) jobs: BTreeMap<PublicKey, StoredJob>,
     pub(crate) publishers: PublisherIndex,
+    pub(crate) publisher_change_count: u64,
     /// Those with a lifetime that no tick has started yet.
     pub(crate) unstarted_tokens: HashMap<Hash, Arc<TokenRecord>>,
     /// In running time.
@@ -277,11 +278,13 @@ impl WorkingSet {
                     (self.unstarted_tokens).insert(record.token_hash, record.clone());
                 }
                 self.publishers.add_record(&record);
+                self.publisher_change_count += u64::from(record.scope.get_rule().is_some());
                 self.tokens.insert(record.token_hash, record);
             }
             StoreEvent::TokenRevoked(token_hash) => {
                 if let Some(record) = self.tokens.remove(&token_hash) {
                     self.publishers.remove_record(&record);
+                    self.publisher_change_count += u64::from(record.scope.get_rule().is_some());
                 }
                 self.unstarted_tokens.remove(&token_hash);
             }

@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use frostproof_flow::{FairQueue, PAUSE_FACTOR, ROUND_COST, SizeClass, WINDOW_BYTES, compute_cost};
 use frostproof_protocol::{Group, Hash, Name, Priority};
 use frostproof_store::{
-    Command, CommandExpiry, JobRecord, Request, RequestHeader, RequestOrigin, StoreReader,
+    Command, CommandExpiry, EXPIRY_COMMAND_VERSION, JobRecord, Request, RequestHeader,
+    RequestOrigin, RuleChoice, StoreReader,
 };
 
 use super::{
@@ -86,6 +87,7 @@ pub struct AuthorizedProposal {
     pub(super) permit: WindowPermit,
     /// The store's count before the commit.
     accepted_count: u64,
+    command_version: u32,
     pub(super) requests: Vec<ProposedRequest>,
 }
 
@@ -98,7 +100,8 @@ pub(super) struct ProposedRequest {
     token_hash: Hash,
     /// Set if this command must store the job.
     job: Option<Arc<JobRecord>>,
-    expiry: Option<CommandExpiry>,
+    rule_choice: Option<Box<RuleChoice>>,
+    expiry: CommandExpiry,
 }
 
 impl ProposalQueue {
@@ -226,15 +229,18 @@ impl Proposal {
             };
             let is_stored =
                 is_large_payload && matches!(reader.get_request_summary(&id), Ok(Some(_)));
-            // An earlier command stores the job for this one only if both have the same conditions.
+            // An earlier command stores the job for this one only if both have the same conditions. A job
+            // that is already stored can end before this commit.
+            let (job, rule_choice) = job.unzip();
             let job = job.filter(|job| {
-                let job_with_conditions = (job.clone(), expiry, token.token_hash);
+                let job_with_conditions =
+                    (job.clone(), rule_choice.clone(), expiry, token.token_hash);
                 !is_stored
                     && last_job.replace(job_with_conditions.clone()) != Some(job_with_conditions)
-                    && !reader.has_job(job)
             });
             ProposedRequest {
                 job,
+                rule_choice,
                 expiry,
                 request: Arc::new(Request {
                     header,
@@ -254,6 +260,7 @@ impl Proposal {
         AuthorizedProposal {
             permit: self.permit,
             accepted_count: reader.get_totals().accepted_count,
+            command_version: reader.get_command_version(),
             requests: self.requests.into_iter().map(authorize_request).collect(),
         }
     }
@@ -273,6 +280,16 @@ impl AuthorizedProposal {
             .then(|| commit_duration * PAUSE_FACTOR)
     }
 
+    /// Returns whether the log ignores the expiries, so that the proposer must check them.
+    pub fn lacks_expiries(&self) -> bool {
+        self.command_version < EXPIRY_COMMAND_VERSION
+    }
+
+    pub fn has_expired(&self, reader: &StoreReader) -> bool {
+        let (totals, running_ms) = (reader.get_totals(), reader.get_running_ms());
+        (self.requests.iter()).any(|proposed| proposed.expiry.has_passed(&totals, running_ms))
+    }
+
     /// May yield none.
     pub fn create_commands(&self) -> impl Iterator<Item = Command> {
         let requests = self.requests.iter().filter(|proposed| !proposed.is_stored);
@@ -285,7 +302,9 @@ impl AuthorizedProposal {
                     command: Box::new(command),
                 };
             }
-            (command.set_expiry(proposed.expiry)).require_token(proposed.token_hash)
+            let rule_choice = proposed.rule_choice.as_deref().copied();
+            (command.guard_submission(proposed.expiry, rule_choice, self.command_version))
+                .require_token(proposed.token_hash)
         })
     }
 }

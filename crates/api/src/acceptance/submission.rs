@@ -9,7 +9,8 @@ use frostproof_protocol::{
     verify_signature,
 };
 use frostproof_store::{
-    CallerIdentity, CommandExpiry, JobRecord, StoreReader, TokenRecord, derive_request_id,
+    CallerIdentity, CommandExpiry, JobRecord, RuleChoice, StoreReader, TokenRecord,
+    derive_request_id,
 };
 use rand::{Rng, RngExt};
 
@@ -56,8 +57,8 @@ pub(super) struct ValidRequest {
     pub token: Arc<TokenRecord>,
     pub caller: Option<Arc<CallerIdentity>>,
     /// Set if its key has signed `fields.authorization`.
-    pub job: Option<Arc<JobRecord>>,
-    pub expiry: Option<CommandExpiry>,
+    pub job: Option<(Arc<JobRecord>, Box<RuleChoice>)>,
+    pub expiry: CommandExpiry,
     pub call_id: u64,
     pub accepted_at_unix_ms: u64,
 }
@@ -157,7 +158,10 @@ impl Submission {
                     statement_hash,
                     token: token.clone(),
                     caller: None,
-                    job,
+                    job: job.map(|job| {
+                        let choice = RuleChoice::new(&job, manifest.get_digest());
+                        (job, Box::new(choice))
+                    }),
                     expiry,
                     call_id,
                     accepted_at_unix_ms: unix_ms,

@@ -550,14 +550,15 @@ fn job_is_stored_although_its_first_command_has_no_effect() {
         let mut requests = [0, 1, 2].map(|key| {
             let mut submission = harness.create_submission(0, key, 1);
             let mut request = submission.requests.remove(0).unwrap().request.unwrap();
-            request.job = Some(job.clone());
+            let choice = frostproof_store::RuleChoice::new(&job, Hash([0; 32]));
+            request.job = Some((job.clone(), Box::new(choice)));
             request
         });
         if first_response == Response::Unchanged {
-            requests[0].expiry = Some(CommandExpiry {
+            requests[0].expiry = CommandExpiry {
                 sequence: 0,
                 running_ms: Some(0),
-            });
+            };
         } else {
             Arc::make_mut(&mut requests[0].token).token_hash = Hash([0; 32]);
         }

@@ -21,9 +21,11 @@ use super::{
     tokens::{add_record_once, resolve_groups},
 };
 use crate::{
+    arrival::Arrival,
     authentication::{Admin, Caller, create_token_record},
     body::{BodyReader, parse_body},
     extract::{PageQuery, Path, Query},
+    jobs::Jobs,
     local_state::LocalState,
     problem::{ErrorCode, Problem},
     proposer::Proposer,
@@ -137,10 +139,13 @@ fn derive_record_hash(caller: &Caller, idempotency_key: Option<String>) -> Hash 
     ),
     responses((status = 201, description = "The publisher", body = PublisherView), (status = 403), (status = 404), (status = 413), (status = 422)),
 )]
+#[expect(clippy::too_many_arguments, reason = "each is an extractor")]
 pub(super) async fn add_publisher(
     State(state): State<Arc<LocalState>>,
     State(proposer): State<Arc<Proposer>>,
     State(bodies): State<Arc<BodyReader>>,
+    State(jobs): State<Arc<Jobs>>,
+    arrival: Arrival,
     Admin(caller): Admin,
     headers: HeaderMap,
     body: Body,
@@ -171,6 +176,7 @@ pub(super) async fn add_publisher(
         groups: resolve_groups(&state, &caller, request.groups.as_deref()).await?,
         rule: Box::new(rule.clone()),
     };
+    let has_idempotency_key = idempotency_key.is_some();
     let record_hash = derive_record_hash(&caller, idempotency_key);
     if state.reader.get_token(&record_hash).is_none() {
         check_shadowing(&state, &rule, &scope)?;
@@ -182,6 +188,10 @@ pub(super) async fn add_publisher(
         TokenLimits::default(),
         get_unix_ms(),
     );
+    if !has_idempotency_key {
+        let (reader, record) = (state.reader.clone(), record.clone());
+        (jobs.run_read(move || arrival.check_publisher(&reader, &record))).await?;
+    }
     let record = add_record_once(&state, &proposer, &caller, record).await?;
     let view = PublisherView::from_record(&record).expect("it has a rule");
     tracing::info!(

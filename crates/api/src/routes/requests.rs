@@ -17,6 +17,7 @@ use utoipa::ToSchema;
 
 use crate::{
     acceptance::Acknowledged,
+    arrival::RequestArrival,
     authentication::{Authenticator, Caller},
     extract::{Path, Query, WaitQuery, parse_header},
     group_binding::resolve_request_group,
@@ -145,6 +146,7 @@ pub(super) async fn cancel_request(
     State(state): State<Arc<LocalState>>,
     State(jobs): State<Arc<Jobs>>,
     State(proposer): State<Arc<Proposer>>,
+    arrival: RequestArrival,
     mut caller: Caller,
     Path(id): Path<String>,
     headers: HeaderMap,
@@ -156,6 +158,9 @@ pub(super) async fn cancel_request(
     {
         let detail = format!("no request has the id {id:?} and the accepted_at_unix_ms {unix_ms}");
         return Err(Problem::new(ErrorCode::RequestNotFound, detail));
+    }
+    if expected_unix_ms.is_none() {
+        arrival.check_request(&state.reader, &stored)?;
     }
     let sequence = stored.sequence;
     if stored.outcome.is_none() {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{
+    arrival::Arrival,
     authentication::Admin,
     body::{BodyReader, parse_body},
     expected_revision::ExpectedRevision,
@@ -93,6 +94,7 @@ pub(super) async fn set_retention(
     State(state): State<Arc<LocalState>>,
     State(proposer): State<Arc<Proposer>>,
     State(bodies): State<Arc<BodyReader>>,
+    arrival: Arrival,
     Admin(caller): Admin,
     expected_revision: ExpectedRevision,
     body: Body,
@@ -105,7 +107,11 @@ pub(super) async fn set_retention(
         .map(|seconds| validate_integer("period_seconds", seconds, u32::MAX.into()))
         .transpose()?
         .map(|seconds| NonZeroU64::new(seconds).expect("the minimum is 1"));
-    expected_revision.check_revision(stored_policy.revision)?;
+    expected_revision.check_revision(
+        arrival.get_retention_revision(),
+        &state.reader,
+        stored_policy.revision,
+    )?;
     let policy = stored_policy.with_admin_period(period);
     let command = Command::SetRetention(policy.clone());
     // The conflict may be that of the command's second copy, so the outcome is unknown. Another

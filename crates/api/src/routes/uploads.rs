@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use utoipa::ToSchema;
 
 use crate::{
+    arrival::{ArrivalRevision, ArrivalTime},
     authentication::{Authenticator, Caller, parse_bearer_token},
     body::{BodyReader, parse_body},
     call_memory::UnreadBody,
@@ -243,11 +244,43 @@ pub(super) async fn get_public_shares_revision(
     State(jobs): State<Arc<Jobs>>,
     operator: Operator,
 ) -> Result<Json<PublicSharesRevision>, Problem> {
-    let key = operator.signer.key;
+    let revision = read_revision(state, &jobs, operator.signer.key).await?;
+    Ok(Json(PublicSharesRevision { revision }))
+}
+
+async fn read_revision(
+    state: Arc<LocalState>,
+    jobs: &Jobs,
+    key: PublicKey,
+) -> Result<u64, Problem> {
     let read_record = move || state.reader.get_public_shares(&key);
     let record = jobs.run_computation(Some(Hash(key.0)), JobClass::LargeCall, read_record);
-    let revision = record.await?.map_or(0, |record| record.revision);
-    Ok(Json(PublicSharesRevision { revision }))
+    Ok(record.await?.map_or(0, |record| record.revision))
+}
+
+/// The revision of the signer's public shares [when the call arrived](crate::arrival).
+pub(super) struct UploadArrival(ArrivalRevision);
+
+impl<S: Sync> FromRequestParts<S> for UploadArrival
+where
+    Arc<Authenticator>: FromRef<S>,
+    Arc<LocalState>: FromRef<S>,
+    Arc<Jobs>: FromRef<S>,
+{
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, router: &S) -> Result<Self, Problem> {
+        let TokenKey(key) = TokenKey::from_request_parts(parts, router).await?;
+        let state = Arc::<LocalState>::from_ref(router);
+        let time = ArrivalTime::now(&state.reader);
+        let _body_permit = parts.extensions.get().map(UnreadBody::charge).transpose()?;
+        // Anyone can make a token, and only a listed signer may queue a job.
+        let revision = match state.get_manifest().get_signer(&key).is_some() {
+            true => read_revision(state, &Arc::<Jobs>::from_ref(router), key).await?,
+            false => 0,
+        };
+        Ok(Self(ArrivalRevision { time, revision }))
+    }
 }
 
 /// Add to the calling signer's public shares
@@ -267,6 +300,7 @@ pub(super) async fn get_public_shares_revision(
 pub(super) async fn upload_public_shares(
     State(uploader): State<Arc<Uploader>>,
     State(bodies): State<Arc<BodyReader>>,
+    UploadArrival(arrival): UploadArrival,
     operator: Operator,
     expected_revision: ExpectedRevision,
     headers: HeaderMap,
@@ -285,7 +319,7 @@ pub(super) async fn upload_public_shares(
                 deployment_id,
                 &upload,
             )?;
-            create_public_shares_command(state, &operator.signer, &json, expected_revision)
+            create_public_shares_command(state, &operator.signer, &json, expected_revision, arrival)
         })
         .await?;
     Ok(StatusCode::NO_CONTENT)

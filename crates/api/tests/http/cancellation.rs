@@ -6,7 +6,7 @@ use reqwest::Method;
 use serde_json::json;
 use tokio::sync::Barrier;
 
-use crate::cluster::*;
+use crate::{cluster::*, delayed_calls::overtake_call};
 
 /// Returns the path that cancels the new request, and its id.
 async fn submit_request(client: &Client, key: &str) -> (String, String) {
@@ -89,18 +89,57 @@ async fn reuse_key_during_call(
             policy_revision: 0,
         });
         assert_eq!(submit_request(&leader.client, "key").await.1, id);
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
         drop(barrier_guard);
     };
     tokio::join!(call, reuse_key).0
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a delayed call cancels a later request")]
-async fn known_issue_k17_cancellation_that_is_read_late_refuses_a_later_request_with_the_same_id() {
+async fn cancellation_without_a_header_spares_a_request_that_reuses_the_id_after_its_arrival() {
+    for is_replicated in [false, true] {
+        let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+        let (path, id) = submit_request(&leader.client, "key").await;
+        if is_replicated {
+            cluster.replicate_log();
+        }
+        let call = follower.client.post(&path, "");
+        let reply = reuse_key_during_call(&cluster, &leader, &follower, &id, call).await;
+        assert!(cluster.reader.is_pending(&id.parse().unwrap()));
+        reply.expect_problem(503, "unavailable");
+        (follower.client.post(&path, "").await).expect_problem(409, "cancelled");
+    }
+}
+
+#[tokio::test]
+async fn deletion_of_another_request_fails_no_cancellation() {
     let (cluster, leader, follower) = Cluster::start(Default::default()).await;
-    let (path, id) = submit_request(&leader.client, "key").await;
+    let (_, earlier_id) = submit_request(&leader.client, "earlier").await;
+    cluster.replicate_log();
+    let (path, _) = submit_request(&leader.client, "other").await;
     let call = follower.client.post(&path, "");
-    reuse_key_during_call(&cluster, &leader, &follower, &id, call).await;
+    cluster.sign_request(&earlier_id);
+    cluster.commit_command(Command::PruneExpired {
+        end_sequence: u64::MAX,
+        policy_revision: 0,
+    });
+    (overtake_call(&follower, call, async {}).await).expect_problem(409, "cancelled");
+}
+
+/// The call waits outside the gateway, as in a proxy.
+#[tokio::test]
+#[should_panic(expected = "known issue: a delayed call cancels a later request")]
+async fn known_issue_k17_cancellation_that_arrives_late_refuses_a_later_request_with_the_same_id() {
+    let (cluster, leader, _) = Cluster::start(Default::default()).await;
+    let (path, id) = submit_request(&leader.client, "key").await;
+    let call = leader.client.post(&path, "");
+    cluster.sign_request(&id);
+    cluster.commit_command(Command::PruneExpired {
+        end_sequence: u64::MAX,
+        policy_revision: 0,
+    });
+    submit_request(&leader.client, "key").await;
+    call.await;
     assert!(
         cluster.reader.is_pending(&id.parse().unwrap()),
         "known issue: a delayed call cancels a later request"

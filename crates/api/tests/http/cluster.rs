@@ -15,6 +15,7 @@ use frostproof_distribution::{Publisher, Reloads};
 use frostproof_evidence::fixture::{Fixture, derive_node_key};
 use frostproof_protocol::{
     Format, GatewayEntry, Manifest, MemberMask, RequesterEntry, Signature, get_public_key,
+    wire::{decode_message, encode_message},
 };
 use frostproof_replication::{AppliedPosition, Committed, GateState, ProposalClass, Status};
 use frostproof_store::{
@@ -509,6 +510,19 @@ impl Cluster {
             self.log.lock().unwrap().commit_command(command),
             Response::Applied
         );
+    }
+
+    /// Commits the head of `manifest` without its records, and lets both gateways run it.
+    pub fn commit_edition(&self, manifest: Manifest) {
+        let revision = (self.reader.get_edition_head()).map_or(0, |head| head.revision) + 1;
+        let encoded_id = encode_message(&(revision, [0u8; 32]));
+        self.commit_command(Command::CommitEdition {
+            id: decode_message(&encoded_id).unwrap(),
+            change_count: 0,
+            serial: manifest.get_document().serial,
+            digest: manifest.get_digest(),
+        });
+        self.manifest.send_replace(manifest.into());
     }
 
     pub fn fail_follower_reads(&self) {

@@ -168,3 +168,118 @@ async fn conflict_with_a_request_that_is_then_deleted_is_no_manifest_mismatch() 
     let (reply, ()) = tokio::join!(submit(&follower.client, "second"), sign_and_delete);
     reply.expect_problem(503, "unavailable");
 }
+
+/// Runs `later_calls` after `call` has arrived at `gateway`, and before its read barrier ends.
+pub async fn overtake_call(
+    gateway: &Gateway,
+    call: impl Future<Output = Reply>,
+    later_calls: impl Future,
+) -> Reply {
+    let barrier_guard = gateway.replica.barrier_lock.lock().await;
+    let mut barrier_counts = gateway.replica.started_barrier_count.subscribe();
+    let overtake = async {
+        barrier_counts.changed().await.unwrap();
+        later_calls.await;
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        drop(barrier_guard);
+    };
+    tokio::join!(call, overtake).0
+}
+
+#[tokio::test]
+async fn retention_call_without_a_header_does_not_replace_a_period_from_after_its_arrival() {
+    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let set_period = async |client: &Client, period: Value| {
+        let call = client.build_call(Method::PUT, "/v1/retention");
+        Reply::fetch(call.body(json!({"period_seconds": period}).to_string())).await
+    };
+    let later_call = set_period(&leader.client, Value::Null);
+    let reply = overtake_call(
+        &follower,
+        set_period(&follower.client, json!(1)),
+        later_call,
+    )
+    .await;
+    assert_eq!(
+        cluster.reader.get_retention_policy().admin_period,
+        Some(None)
+    );
+    reply.expect_problem(503, "unavailable");
+    (set_period(&follower.client, json!(1)).await).expect_status(200);
+}
+
+/// The follower applies nothing while it is idle, like a suspended one.
+#[tokio::test]
+async fn resumed_gateway_does_not_replace_a_period_that_it_had_missed() {
+    let (cluster, _leader, follower) = Cluster::start(Default::default()).await;
+    let forever = RetentionPolicy::default().with_admin_period(None);
+    cluster.commit_command(Command::SetRetention(forever.clone()));
+    cluster.commit_command(Command::StartRunningTime {
+        local: Default::default(),
+        unix_ms: 0,
+    });
+    cluster.commit_command(Command::Tick {
+        expected_running_ms: 1,
+        elapsed_ms: 5000,
+        unix_ms: 0,
+    });
+    let call = follower.client.build_call(Method::PUT, "/v1/retention");
+    let reply = Reply::fetch(call.body(r#"{"period_seconds": 1}"#)).await;
+    assert_eq!(*cluster.reader.get_retention_policy(), forever);
+    reply.expect_problem(503, "unavailable");
+}
+
+#[tokio::test]
+async fn call_without_a_key_does_not_repeat_a_publisher_from_after_its_arrival() {
+    for (later_name, is_removed, expected_status) in
+        [("ci", false, 503), ("ci", true, 503), ("other", true, 201)]
+    {
+        let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+        let add_publisher = async |client: &Client, name| {
+            let rule = json!(Issuer::new("http://127.0.0.1:1").create_rule());
+            let body = merge_fields(rule, json!({"name": name, "groups": null}));
+            client.post("/v1/publishers", body).await
+        };
+        let later_calls = async {
+            let publisher = (add_publisher(&leader.client, later_name).await).expect_status(201);
+            if is_removed {
+                let path = format!("/v1/publishers/{}", get_id(&publisher));
+                let removal = leader.client.build_call(Method::DELETE, &path);
+                Reply::fetch(removal).await.expect_status(204);
+            }
+        };
+        let call = add_publisher(&follower.client, "ci");
+        (overtake_call(&follower, call, later_calls).await).expect_status(expected_status);
+        cluster.replicate_log();
+        (add_publisher(&follower.client, "ci").await).expect_status(201);
+    }
+}
+
+/// The follower applies nothing while it is idle, like a suspended one.
+#[tokio::test]
+async fn resumed_gateway_of_version_4_does_not_store_a_deleted_request_again() {
+    let cluster = Cluster::with_command_version(4);
+    let (cluster, leader, follower) = cluster.start_gateways(Default::default()).await;
+    let body = create_dsse_body("release");
+    let submit = async |client: &Client| client.submit_request("group-0", "key", &body, 0).await;
+    cluster.sign_request(get_id(&submit(&leader.client).await.json));
+    cluster.commit_command(PRUNE_ALL);
+    tokio::time::sleep(std::time::Duration::from_millis(2100)).await;
+
+    // The first barrier is a probe, for which the call does not wait.
+    let barrier_guard = follower.replica.barrier_lock.lock().await;
+    let mut barrier_counts = follower.replica.started_barrier_count.subscribe();
+    let expected_count = *barrier_counts.borrow() + 2;
+    let end_barriers = async {
+        let _ = (barrier_counts.wait_for(|count| *count >= expected_count)).await;
+        drop(barrier_guard);
+        std::future::pending().await
+    };
+    let reply = tokio::select! {
+        reply = submit(&follower.client) => reply,
+        reply = end_barriers => reply,
+    };
+    assert_eq!(cluster.reader.get_totals().accepted_count, 1);
+    reply.expect_problem(503, "unavailable");
+    submit(&follower.client).await.expect_status(202);
+}

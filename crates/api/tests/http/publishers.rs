@@ -3,7 +3,7 @@ use frostproof_protocol::{
     Canonical, JobAuthorization, Manifest, RequesterEntry, SigningKey, Statement, format_audience,
     format_bound_bearer, get_public_key, sign_message,
 };
-use frostproof_store::{Command, LocalRunningTime};
+use frostproof_store::{COMMAND_VERSION, Command, LocalRunningTime, StoreEvent};
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -300,8 +300,9 @@ async fn publisher_is_not_stored_during_an_upgrade() {
 async fn start_with_listed_publisher(
     issuer: &Issuer,
     job_key: &SigningKey,
+    command_version: u32,
 ) -> (Cluster, Gateway, Value) {
-    let cluster = Cluster::new();
+    let cluster = Cluster::with_command_version(command_version);
     let mut document = cluster.manifest.borrow().get_document().clone();
     let requester = RequesterEntry {
         name: "left-pad".parse().unwrap(),
@@ -323,7 +324,7 @@ async fn start_with_listed_publisher(
         create_dsse_body("release"),
         json!({"authorization": authorization}),
     );
-    cluster.manifest.send_replace(manifest.into());
+    cluster.commit_edition(manifest);
     cluster.commit_command(Command::StartRunningTime {
         local: LocalRunningTime::default(),
         unix_ms: 0,
@@ -360,7 +361,8 @@ fn advance_running_time(cluster: &Cluster, seconds: u64) {
 async fn repeated_submission_with_a_renewed_token_extends_the_authorization() {
     let (server, job_key) = (IssuerServer::start(), SigningKey::from_bytes(&[1; 32]));
     let mut issuer = server.get_issuer();
-    let (cluster, leader, body) = start_with_listed_publisher(&issuer, &job_key).await;
+    let (cluster, leader, body) =
+        start_with_listed_publisher(&issuer, &job_key, COMMAND_VERSION).await;
     let mut request = Value::Null;
     for lifetime_seconds in [300, 900] {
         issuer.lifetime_seconds = lifetime_seconds;
@@ -378,7 +380,8 @@ async fn repeated_submission_with_a_renewed_token_extends_the_authorization() {
 async fn command_that_is_delayed_beyond_its_jobs_lifetime_stores_nothing() {
     let (server, job_key) = (IssuerServer::start(), SigningKey::from_bytes(&[1; 32]));
     let issuer = server.get_issuer();
-    let (cluster, leader, body) = start_with_listed_publisher(&issuer, &job_key).await;
+    let (cluster, leader, body) =
+        start_with_listed_publisher(&issuer, &job_key, COMMAND_VERSION).await;
     let job = authenticate_job(&cluster, &leader.client, &issuer, &job_key).await;
     let barrier = std::sync::Arc::new(tokio::sync::Barrier::new(2));
     *leader.replica.proposal_barrier.lock().unwrap() = Some(barrier.clone());
@@ -392,6 +395,96 @@ async fn command_that_is_delayed_beyond_its_jobs_lifetime_stores_nothing() {
     let (reply, ()) = tokio::join!(job.submit_request("group-0", "key", &body, 0), end_job);
     reply.expect_problem(503, "unavailable");
     assert_eq!(cluster.reader.get_totals().accepted_count, 0);
+}
+
+/// Submits with the key `late`, whose command is committed after `delay` has ended.
+async fn submit_late(gateway: &Gateway, job: &Client, body: &Value, delay: impl Future) -> Reply {
+    let barrier = std::sync::Arc::new(tokio::sync::Barrier::new(2));
+    *gateway.replica.proposal_barrier.lock().unwrap() = Some(barrier.clone());
+    let hold_proposal = async {
+        barrier.wait().await;
+        delay.await;
+        barrier.wait().await;
+    };
+    tokio::join!(
+        job.submit_request("group-0", "late", body, 0),
+        hold_proposal
+    )
+    .0
+}
+
+fn list_rule_keys_of_jobs(cluster: &Cluster) -> Vec<frostproof_protocol::PublicKey> {
+    let events = cluster.reader.subscribe().initial_events.into_iter();
+    Vec::from_iter(events.filter_map(|event| match event {
+        StoreEvent::JobSaved(job) => Some(job.record.token.publisher_key),
+        _ => None,
+    }))
+}
+
+#[tokio::test]
+async fn job_that_ends_before_a_commit_leaves_no_request_without_a_job() {
+    for command_version in [4, COMMAND_VERSION] {
+        let (server, job_key) = (IssuerServer::start(), SigningKey::from_bytes(&[1; 32]));
+        let issuer = server.get_issuer();
+        let (cluster, leader, body) =
+            start_with_listed_publisher(&issuer, &job_key, command_version).await;
+        let job = authenticate_job(&cluster, &leader.client, &issuer, &job_key).await;
+        (job.submit_request("group-0", "first", &body, 0).await).expect_status(202);
+        // The running time is now ahead of the gateway's clock.
+        advance_running_time(&cluster, 600);
+        let end_job = async {
+            while !list_rule_keys_of_jobs(&cluster).is_empty() {
+                advance_running_time(&cluster, 10);
+            }
+        };
+        let request = (submit_late(&leader, &job, &body, end_job).await).expect_status(202);
+        assert_eq!(list_rule_keys_of_jobs(&cluster).len(), 1);
+        let authorization_seconds = u64::from(issuer.create_rule().authorization_seconds);
+        advance_running_time(&cluster, authorization_seconds + 400);
+        (leader.client.get_request(&request).await).expect_problem(409, "authorization_expired");
+    }
+}
+
+#[tokio::test]
+async fn late_command_does_not_return_a_job_to_its_replaced_rule() {
+    for command_version in [4, COMMAND_VERSION] {
+        let (server, job_key) = (IssuerServer::start(), SigningKey::from_bytes(&[1; 32]));
+        let issuer = server.get_issuer();
+        let (cluster, leader, body) =
+            start_with_listed_publisher(&issuer, &job_key, command_version).await;
+        let job = authenticate_job(&cluster, &leader.client, &issuer, &job_key).await;
+        let mut rule = issuer.create_rule();
+        rule.authorization_seconds += 1;
+        let replace_rule = async {
+            let publisher = merge_fields(create_publisher_body(&issuer), json!(rule));
+            add_publisher(&leader.client, publisher).await;
+            let mut document = cluster.manifest.borrow().get_document().clone();
+            document.serial += 1;
+            document.requesters.last_mut().unwrap().key = rule.compute_requester_key();
+            cluster.commit_edition(Manifest::new(document).unwrap());
+            (job.submit_request("group-0", "later", &body, 0).await).expect_status(202);
+        };
+        let reply = submit_late(&leader, &job, &body, replace_rule).await;
+        let expected_keys = [rule.compute_requester_key()];
+        assert_eq!(list_rule_keys_of_jobs(&cluster), expected_keys);
+        reply.expect_problem(503, "unavailable");
+        (job.submit_request("group-0", "late", &body, 0).await).expect_status(202);
+    }
+}
+
+#[tokio::test]
+async fn edition_that_keeps_a_jobs_rule_fails_none_of_its_submissions() {
+    let (server, job_key) = (IssuerServer::start(), SigningKey::from_bytes(&[1; 32]));
+    let issuer = server.get_issuer();
+    let (cluster, leader, body) =
+        start_with_listed_publisher(&issuer, &job_key, COMMAND_VERSION).await;
+    let job = authenticate_job(&cluster, &leader.client, &issuer, &job_key).await;
+    let commit_edition = async {
+        let mut document = cluster.manifest.borrow().get_document().clone();
+        document.serial += 1;
+        cluster.commit_edition(Manifest::new(document).unwrap());
+    };
+    (submit_late(&leader, &job, &body, commit_edition).await).expect_status(202);
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use frostproof_store::{Command, PublicSharesRecord};
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 
-use crate::cluster::*;
+use crate::{cluster::*, delayed_calls::overtake_call};
 
 const UPLOAD_PATH: &str = "/v1/signer/public-shares";
 const REVISION_PATH: &str = "/v1/signer/public-shares/revision";
@@ -109,6 +109,24 @@ async fn delayed_upload_does_not_replace_a_later_public_share() {
     (operator.upload_share(&follower, 0, 10).await).expect_problem(412, "revision_changed");
     (operator.upload_share(&follower, 1, 11).await).expect_status(204);
     assert_eq!(operator.get_stored_revision(&cluster), 2);
+}
+
+#[tokio::test]
+async fn upload_without_a_header_does_not_replace_a_share_from_after_its_arrival() {
+    let (cluster, leader, follower) = Cluster::start(Default::default()).await;
+    let operator = Operator::new(&cluster);
+    let body = operator.create_body(10);
+    let upload = PublicSharesUpload::new(&operator.deployment_id, None, body.as_bytes());
+    let signature = Signed::sign(upload, &operator.key).signature.to_string();
+    let call = (operator.build_call(&follower, Method::POST, UPLOAD_PATH))
+        .header(PublicSharesUpload::SIGNATURE_FIELD, signature)
+        .body(body);
+    let repetition = call.try_clone().unwrap();
+    let later_call = operator.upload_share(&leader, 0, 11);
+    let reply = overtake_call(&follower, Reply::fetch(call), later_call).await;
+    assert_eq!(operator.get_stored_revision(&cluster), 1);
+    reply.expect_problem(503, "unavailable");
+    Reply::fetch(repetition).await.expect_status(204);
 }
 
 #[tokio::test]

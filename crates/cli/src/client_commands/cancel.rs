@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use anyhow::{Result, ensure};
 use clap::builder::NonEmptyStringValueParser;
-use frostproof_client::{Client, Error, RequestFilter};
+use frostproof_client::{Client, Error, RequestFilter, RequestState};
 use frostproof_protocol::{Name, RequestId};
 use futures::{StreamExt, stream};
 use serde_json::json;
@@ -81,6 +81,13 @@ impl Arguments {
             }
         }
         (self.output).print_result(&json!({"items": requests}), || format_requests(&requests))?;
+        let is_signed = |state: &RequestState| matches!(state, RequestState::Signed { .. });
+        let signed_count = (requests.iter().filter(|request| is_signed(&request.state))).count();
+        if signed_count > 0 {
+            print_diagnostic(&format!(
+                "{signed_count} of {request_count} requests were signed before their cancellation."
+            ));
+        }
         let failure_count = request_count - requests.len();
         ensure!(
             failure_count == 0,

@@ -37,6 +37,8 @@ async fn cancels_one_request_and_a_release_and_nothing_else() {
     harness.restart_signers();
     client.sign(&requests[3], TIMEOUT).await.unwrap();
     assert_eq!(harness.list_request_ids("--state refused").len(), 3);
+    let output = harness.run_command(&format!("cancel {} {}", ids[2], ids[3]), 0);
+    assert_contains(&output.stderr, "1 of 2 requests were signed");
 }
 
 #[tokio::test(flavor = "multi_thread")]

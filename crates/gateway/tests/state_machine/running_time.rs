@@ -53,9 +53,10 @@ fn leader_proposes_nothing_new_before_command_version_4() {
     assert_eq!(harness.reader.get_running_ms(), 2001);
 }
 
-#[test]
-fn delayed_result_does_not_finish_a_later_request_with_the_same_id() {
-    let mut harness = Harness::new();
+/// Commits a request's result again after retention has deleted it and its key was reused. Returns
+/// whether the later request stays pending.
+fn is_pending_after_delayed_result(command_version: u32) -> bool {
+    let mut harness = Harness::with_store(Store::create_in_memory_at_version(command_version));
     let id = harness.submit_request("group-1", "a", NO_DEADLINE);
     let dispatch = harness.dispatches.pop_front().unwrap();
     harness.commit_delay = Duration::from_secs(60);
@@ -64,13 +65,35 @@ fn delayed_result_does_not_finish_a_later_request_with_the_same_id() {
     harness.commit_delay = Duration::ZERO;
     harness.commit_command(result_command.clone());
     set_admin_period(&mut harness, 1);
-    harness.advance_clock(3000);
+    match command_version {
+        4.. => harness.advance_clock(3000),
+        // As a leader of release 0.3.0 does.
+        _ => harness.commit_command(Command::PruneExpired {
+            end_sequence: u64::MAX,
+            policy_revision: harness.reader.get_retention_policy().revision,
+        }),
+    }
     assert_eq!(get_pruned_count(&harness), 1);
 
     assert_eq!(harness.submit_request("group-1", "a", NO_DEADLINE), id);
     assert!(harness.reader.is_pending(&id));
     harness.commit_command(result_command);
-    assert!(harness.reader.is_pending(&id));
+    harness.reader.is_pending(&id)
+}
+
+#[test]
+fn delayed_result_does_not_finish_a_later_request_with_the_same_id() {
+    assert!((4..=frostproof_store::COMMAND_VERSION).all(is_pending_after_delayed_result));
+}
+
+/// Only a gateway of release 0.3.0 passes such a command on to a later leader.
+#[test]
+#[should_panic(expected = "known issue: a delayed result finishes a later request")]
+fn known_issue_k26_delayed_result_finishes_a_later_request_at_command_version_3() {
+    assert!(
+        is_pending_after_delayed_result(3),
+        "known issue: a delayed result finishes a later request"
+    );
 }
 
 #[test]

@@ -103,6 +103,7 @@ fn get_command_name(command: &Command) -> &'static str {
     match command {
         Command::Accept { .. } => "submit",
         Command::Authorized { command, .. }
+        | Command::UnlessRuleReplaced { command, .. }
         | Command::WithJob { command, .. }
         | Command::UnlessExpired { command, .. } => get_command_name(command),
         Command::Finish { .. } | Command::FinishAt { .. } => "finish",
