@@ -19,7 +19,7 @@ use super::{
 use crate::context::Context;
 
 /// Single requests that are ready together go to one coordinator, up to this many, which then wakes
-/// each signer once for all of them (`journal/decisions/batching.md`). No batch of a release is split further.
+/// each signer once for all of them (`journal/decisions/batching.md`). No smaller release is split.
 pub(super) const SINGLE_RUN_SIZE: usize = 4 * TURN_SIZE;
 /// A batch ends with the request that reaches this size.
 const MAX_BATCH_BYTES: usize = 1 << 20;
@@ -103,6 +103,12 @@ impl Dispatcher {
                 }
                 Selection::Coordinator(index) => {
                     let is_sample = previous_index != Some(index);
+                    let max_size = match class {
+                        TrafficClass::Release => max_size
+                            .saturating_sub(group.get_share(index).loads[class].request_count)
+                            .max(TURN_SIZE),
+                        _ => max_size,
+                    };
                     let max_size = max_size.min(MAX_BATCH_SIZE - sent_count);
                     sent_count += self.send_batch(context, id, index, max_size, is_sample);
                     previous_index = Some(index);
@@ -144,7 +150,8 @@ impl Dispatcher {
         send_at.is_some_and(|send_at| send_at <= now)
     }
 
-    /// Returns 0 if the lane's group has its whole part of the backfill window.
+    /// Returns 0 if the lane's group has its whole part of the backfill window. For a release, returns
+    /// one coordinator's part, which includes what it holds already.
     fn get_max_batch_size(&self, context: &Context, class: TrafficClass, lane: Lane) -> usize {
         let group = &self.groups[lane.0];
         let count_held = || {
@@ -155,7 +162,7 @@ impl Dispatcher {
             TrafficClass::Single => SINGLE_RUN_SIZE,
             TrafficClass::Release => (self.queues[class].count_items(&lane) + count_held())
                 .div_ceil(self.coordinators.count_nearest().max(1))
-                .clamp(SINGLE_RUN_SIZE, MAX_BATCH_SIZE),
+                .max(SINGLE_RUN_SIZE),
             TrafficClass::Backfill => {
                 let now = context.now.monotonic;
                 let batch_size = self.backfill_window.get_batch_size(now);

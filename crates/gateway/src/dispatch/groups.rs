@@ -14,9 +14,10 @@ use frostproof_protocol::{Group, Manifest, Name, Priority, RequestId, wire::Traf
 use frostproof_store::Request;
 
 use super::{
-    MIN_MARGIN, TURN_SIZE,
+    MIN_MARGIN,
     coordinators::{CoordinatorIndex, Coordinators, Load},
     queues::ByClass,
+    release_detector::ReleaseDetector,
     request::{PendingRequest, RequestKey},
     terms::{Terms, TriedTerms, get_terms},
 };
@@ -63,8 +64,7 @@ pub(super) struct GroupState {
     first_failure: Option<(Duration, Duration)>,
     pub last_signed_at: Option<Duration>,
     shares: Vec<Share>,
-    /// The time of the last acceptance, and how many small live requests in a row had that time.
-    last_acceptance: (u64, usize),
+    releases: ReleaseDetector,
     latency: LatencyEstimator,
     /// The least latency of a single request, with both of its commits.
     min_latency: Option<Duration>,
@@ -125,7 +125,7 @@ impl Groups {
                 first_failure: None,
                 last_signed_at: None,
                 shares: Vec::new(),
-                last_acceptance: (0, 0),
+                releases: ReleaseDetector::default(),
                 latency: LatencyEstimator::default(),
                 min_latency: None,
                 backfill_latency: None,
@@ -217,25 +217,19 @@ impl IndexMut<GroupIndex> for Groups {
 }
 
 impl GroupState {
-    /// Returns the request's class. The requests of one call have one time of acceptance.
-    pub(super) fn add_request(&mut self, request: &Request) -> TrafficClass {
+    /// Returns the request's class, and the earlier single requests that belong to its release.
+    pub(super) fn add_request(&mut self, request: &Request) -> (TrafficClass, Vec<RequestId>) {
         self.request_count += 1;
-        if request.header.priority == Priority::Backfill {
-            return TrafficClass::Backfill;
+        let header = &request.header;
+        if header.priority == Priority::Backfill {
+            return (TrafficClass::Backfill, Vec::new());
         }
         if SizeClass::from_size_bytes(request.statement.get_size_bytes()) == SizeClass::Large {
-            return TrafficClass::Single;
+            return (TrafficClass::Single, Vec::new());
         }
-        let (accepted_at_unix_ms, count) = &mut self.last_acceptance;
-        if std::mem::replace(accepted_at_unix_ms, request.header.accepted_at_unix_ms)
-            != *accepted_at_unix_ms
-        {
-            *count = 0;
-        }
-        *count += 1;
-        match *count > TURN_SIZE {
-            true => TrafficClass::Release,
-            false => TrafficClass::Single,
+        match (self.releases).record_request(header.id, header.accepted_at_unix_ms) {
+            Some(earlier_ids) => (TrafficClass::Release, earlier_ids),
+            None => (TrafficClass::Single, Vec::new()),
         }
     }
 

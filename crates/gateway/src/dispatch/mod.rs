@@ -15,6 +15,7 @@ mod links;
 mod live_calls;
 mod queues;
 mod refusals;
+mod release_detector;
 mod request;
 mod results;
 mod retries;
@@ -122,7 +123,10 @@ impl Dispatcher {
         let group_index = self
             .groups
             .find_or_add_index(&context.manifest, &request.header.group);
-        let class = self.groups[group_index].add_request(&request);
+        let (class, release_ids) = self.groups[group_index].add_request(&request);
+        for earlier_id in release_ids {
+            self.move_to_release(earlier_id);
+        }
         self.request_counts[class] += 1;
         if class == TrafficClass::Single {
             let (now, unix_ms) = (context.now.monotonic, request.header.accepted_at_unix_ms);
@@ -153,6 +157,21 @@ impl Dispatcher {
             self.may_have_unlisted_requests = true;
             self.check_authorization(context, id);
             self.refuse_if_withdrawn(context, id);
+        }
+    }
+
+    /// Changes the class of a single request that still waits for its first dispatch.
+    fn move_to_release(&mut self, id: RequestId) {
+        if let Some(pending) = self.requests.get_mut(&id)
+            && matches!(pending.stage, Stage::Queued { .. })
+            && pending.dispatches.is_empty()
+            && pending.class == TrafficClass::Single
+        {
+            self.queues.remove_request(pending);
+            self.request_counts[TrafficClass::Single] -= 1;
+            pending.class = TrafficClass::Release;
+            self.request_counts[TrafficClass::Release] += 1;
+            self.queues.push_request(pending);
         }
     }
 

@@ -94,8 +94,13 @@ pub(super) fn select_coordinator(
         (available.filter(|index| Some(get_tier(*index)) == best_tier && has_capacity(index)))
             .min_by_key(|index| {
                 let state = &coordinators[*index];
+                // Each coordinator has its own commitments of the members, so a release takes
+                // one round trip only if it is spread evenly.
+                let release_count = (class == TrafficClass::Release)
+                    .then(|| group.get_share(*index).loads[class].request_count);
                 (
                     batch_index != Some(*index),
+                    release_count,
                     state.window.active[class].request_count,
                     state.last_dispatch_count,
                 )

@@ -36,13 +36,7 @@ fn single_requests_precede_a_release_and_that_precedes_backfill() {
     use TrafficClass::*;
     assert_eq!(
         list_batches(&harness),
-        [
-            (Single, 15),
-            (Single, 1),
-            (Single, 1),
-            (Release, 44),
-            (Backfill, 100)
-        ]
+        [(Single, 1), (Release, 60), (Backfill, 100)]
     );
 }
 
@@ -188,7 +182,7 @@ fn releases_and_backfill_progress_while_single_requests_use_all_the_credit() {
     };
     assert_eq!(
         [TrafficClass::Release, TrafficClass::Backfill].map(count_dispatches),
-        [84, 100]
+        [100, 100]
     );
 }
 

@@ -238,11 +238,30 @@ fn requests_of_one_commit_share_coordinators_in_batches() {
     assert_eq!(
         harness.batch_sizes,
         [
-            (first, TrafficClass::Single, 16),
-            (second, TrafficClass::Release, 200),
-            (first, TrafficClass::Release, 200)
+            (first, TrafficClass::Release, 208),
+            (second, TrafficClass::Release, 208)
         ]
     );
+}
+
+#[test]
+fn release_that_is_committed_in_chunks_has_one_class_and_equal_parts() {
+    let mut harness = Harness::new();
+    for (chunk_index, size) in [100, 11, 30, 60, 11, 88].into_iter().enumerate() {
+        harness.accepted_at_unix_ms += 1;
+        for index in 0..size {
+            harness.commit_request("group-1", &format!("{chunk_index}-{index}"), NO_DEADLINE);
+        }
+        harness.process_outputs();
+    }
+    for coordinator in harness.coordinators {
+        let batches = (harness.batch_sizes.iter())
+            .filter(|(key, class, _)| (*key, *class) == (coordinator, TrafficClass::Release));
+        assert_eq!(batches.map(|batch| batch.2).sum::<usize>(), 150);
+    }
+    harness.accepted_at_unix_ms += 20;
+    harness.submit_request("group-1", "later", NO_DEADLINE);
+    assert_eq!(harness.batch_sizes.last().unwrap().1, TrafficClass::Single);
 }
 
 #[test]
