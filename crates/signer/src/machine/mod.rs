@@ -273,6 +273,7 @@ impl Signer {
         self.advance_time(now);
         self.end_link(&peer);
         self.remove_gateway(&peer);
+        self.update_pools();
         self.hooks.observe_disconnect(peer);
         self.update_gauges();
     }
@@ -460,9 +461,14 @@ impl Signer {
                 link.pool.drop_nonces(&self.nonce_source);
             }
         }
+        self.update_pools();
+    }
+
+    fn update_pools(&mut self) {
+        (self.nonce_source).divide_among_pools(self.links.values().map(|link| &link.pool));
         for link in self.links.values_mut() {
             link.pool
-                .handle_deadlines(now.monotonic, &self.nonce_source);
+                .handle_deadlines(self.now.monotonic, &mut self.nonce_source);
         }
     }
 

@@ -25,12 +25,19 @@ const FILL_STEP_SIZE: usize = 16;
 /// Each further step of its pool follows after a random part of this time. All signers connect to a
 /// restarted coordinator together, and whole pools would delay the rounds of those first seconds.
 const MAX_FILL_DELAY: Duration = Duration::from_secs(5);
+/// A pool stands at up to this multiple of its initial size while other coordinators are away.
+const MAX_POOL_GROWTH: usize = 2;
 
 pub(super) struct NonceSource {
     generator: Arc<NonceGenerator>,
     rng: Box<dyn CryptoRng + Send>,
     lifetime: Duration,
     initial_pool_size: usize,
+    /// The size to which each pool is filled.
+    standing_pool_size: usize,
+    fill_step_size: usize,
+    /// The most pools that were open at once.
+    max_open_count: usize,
     pool_count: u64,
 }
 
@@ -76,7 +83,27 @@ impl NonceSource {
             rng,
             lifetime: Duration::from_secs(limits.nonce_lifetime_seconds.get().into()),
             initial_pool_size: limits.get_initial_pool_size(),
+            standing_pool_size: limits.get_initial_pool_size(),
+            fill_step_size: FILL_STEP_SIZE,
+            max_open_count: 0,
         }
+    }
+
+    /// Divides the nonces of the coordinators that are away or banned among the others, which get their
+    /// part of a release too. The pools that are filling likewise get the steps of the full ones.
+    pub fn divide_among_pools<'a>(&mut self, pools: impl Iterator<Item = &'a NoncePool> + Clone) {
+        let open_pools = pools.filter(|pool| !pool.is_closed);
+        let open_count = open_pools.clone().count().max(1);
+        let filling_count = open_pools.filter(|pool| pool.is_filling()).count().max(1);
+        self.max_open_count = self.max_open_count.max(open_count);
+        self.standing_pool_size = (self.initial_pool_size * self.max_open_count / open_count)
+            .min(MAX_POOL_GROWTH * self.initial_pool_size)
+            .min(MAX_POOL_SIZE);
+        self.fill_step_size = FILL_STEP_SIZE * open_count / filling_count;
+    }
+
+    fn draw_fill_delay(&mut self) -> Duration {
+        MAX_FILL_DELAY.mul_f64(self.rng.random_range(0.2..1.0))
     }
 
     /// Returns a number from 0 up to 1, for jitter.
@@ -104,7 +131,9 @@ pub(super) struct NoncePool {
     pending_count: usize,
     /// Replacements that wait for the end of a burst.
     deferred_count: usize,
-    /// When a new link gets the next step of its pool.
+    /// The standing size for which the pool was last filled.
+    standing_size: usize,
+    /// When the pool gets its next step towards the standing size.
     fill_at: Option<Duration>,
     /// The next offer is a step that leaves the pool incomplete.
     needs_fill_step: bool,
@@ -117,6 +146,7 @@ impl NoncePool {
     pub fn new(limits: &Limits) -> Self {
         Self {
             pending_count: FILL_STEP_SIZE.min(limits.get_initial_pool_size()),
+            standing_size: limits.get_initial_pool_size(),
             needs_fill_step: limits.get_initial_pool_size() > FILL_STEP_SIZE,
             ..Self::default()
         }
@@ -132,6 +162,10 @@ impl NoncePool {
 
     pub fn has_offered(&self) -> bool {
         self.has_offered
+    }
+
+    fn is_filling(&self) -> bool {
+        self.needs_fill_step || self.fill_at.is_some()
     }
 
     pub fn get_deadline(&self) -> Option<Duration> {
@@ -167,7 +201,7 @@ impl NoncePool {
     /// Returns how many more replacements can wait for the end of a burst. A burst beyond the standing
     /// pool needs its replacements to continue.
     pub fn count_deferrable_replacements(&self, source: &NonceSource) -> usize {
-        (source.initial_pool_size).saturating_sub(self.deferred_count)
+        (source.standing_pool_size).saturating_sub(self.deferred_count)
     }
 
     /// Returns whether a reply leaves without a replacement that would need arithmetic first.
@@ -185,7 +219,7 @@ impl NoncePool {
         let count = self.pending_count.min(MAX_OFFER_SIZE);
         self.pending_count -= count;
         if mem::take(&mut self.needs_fill_step) {
-            self.fill_at = Some(now + MAX_FILL_DELAY.mul_f64(source.rng.random_range(0.2..1.0)));
+            self.fill_at = Some(now + source.draw_fill_delay());
         }
         self.order_nonces(now, count, source)
     }
@@ -269,7 +303,8 @@ impl NoncePool {
     pub fn drop_nonces(&mut self, source: &NonceSource) {
         if self.id.is_some() || self.has_offered {
             *self = Self {
-                pending_count: source.initial_pool_size,
+                pending_count: source.standing_pool_size,
+                standing_size: source.standing_pool_size,
                 must_replace_pool: true,
                 has_offered: self.has_offered,
                 ..Self::default()
@@ -279,13 +314,17 @@ impl NoncePool {
 
     /// Fills a new pool, and replaces one once its oldest nonce expires. A busy pool consumes its nonces earlier, so
     /// this also shrinks a pool that a burst has grown.
-    pub fn handle_deadlines(&mut self, now: Duration, source: &NonceSource) {
+    pub fn handle_deadlines(&mut self, now: Duration, source: &mut NonceSource) {
+        let previous_size = mem::replace(&mut self.standing_size, source.standing_pool_size);
+        if previous_size < self.standing_size && !self.is_closed && !self.is_filling() {
+            self.fill_at = Some(now + source.draw_fill_delay());
+        }
         if self.fill_at.take_if(|at| *at <= now).is_some() {
             let pool_size =
                 self.offered.len() + self.pending_count + self.deferred_count + self.ordered_count;
-            let missing_count = source.initial_pool_size.saturating_sub(pool_size);
-            self.pending_count += missing_count.min(FILL_STEP_SIZE);
-            self.needs_fill_step = missing_count > FILL_STEP_SIZE;
+            let missing_count = self.standing_size.saturating_sub(pool_size);
+            self.pending_count += missing_count.min(source.fill_step_size);
+            self.needs_fill_step = missing_count > source.fill_step_size;
         }
         if self.expiry_check_at.is_some_and(|at| at <= now) {
             let reserve_times = self.reserve.iter().map(|entry| entry.expires_at);

@@ -97,19 +97,36 @@ fn burst_uses_the_standing_pool_and_its_replacements_follow_the_replies() {
     assert_eq!(BTreeSet::from_iter(harness.get_pool(0)).len(), 128);
 }
 
+/// Returns the sizes that the first coordinator's pool has during the next minute.
+fn list_pool_sizes(harness: &mut Harness) -> Vec<usize> {
+    let mut pool_sizes = vec![harness.get_pool(0).len()];
+    for _ in 0..120 {
+        harness.advance_time(std::time::Duration::from_millis(500));
+        pool_sizes.push(harness.get_pool(0).len());
+    }
+    pool_sizes.dedup();
+    pool_sizes
+}
+
 #[test]
 fn new_link_gets_a_small_offer_at_once_and_the_standing_pool_in_steps() {
     let mut harness = start_with_policy("");
     harness.reconnect_coordinator(0);
     harness.advance_time(std::time::Duration::from_millis(999));
-    assert_eq!(harness.get_pool(0).len(), 16);
-    let mut pool_sizes = vec![16];
-    for _ in 0..70 {
-        harness.advance_time(std::time::Duration::from_millis(500));
-        pool_sizes.push(harness.get_pool(0).len());
-    }
-    pool_sizes.dedup();
-    assert_eq!(pool_sizes, [16, 32, 48, 64, 80, 96, 112, 128]);
+    // It also gets the steps of the other link, whose pool is full.
+    assert_eq!(list_pool_sizes(&mut harness), [16, 32, 64, 96, 128]);
+    (0..2).for_each(|index| harness.reconnect_coordinator(index));
+    assert_eq!(list_pool_sizes(&mut harness)[..6], [16, 32, 48, 64, 80, 96]);
+}
+
+#[test]
+fn pool_takes_over_the_nonces_of_a_coordinator_that_is_away() {
+    let mut harness = start_with_policy("");
+    assert_eq!(list_pool_sizes(&mut harness), [128]);
+    let peer = harness.peers.get_coordinator(1);
+    harness.signer.handle_disconnect(harness.now, peer);
+    let expected_sizes = Vec::from_iter((128..=256).step_by(16));
+    assert_eq!(list_pool_sizes(&mut harness), expected_sizes);
 }
 
 #[test]
