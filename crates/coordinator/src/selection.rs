@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use frostproof_protocol::{MemberIndex, MemberMask};
+use frostproof_protocol::{MemberIndex, MemberMask, wire::TrafficClass};
 use rand::{Rng, RngExt};
 
 use crate::{
     attempts::{LARGE_PACKAGE_COST, Progress},
     groups::GroupState,
-    requests::Request,
-    signers::{MAX_MEASURED_TIMEOUT, Signers, SilenceClass},
+    requests::{MAX_BATCH_SIZE, Request},
+    signers::{DEFAULT_ROUND_TIME, MAX_MEASURED_TIMEOUT, Signers, SilenceClass},
 };
 
 /// A member is expected to answer this many queued rounds in one timeout margin. On idle machines,
@@ -54,6 +54,8 @@ pub struct Candidate {
     /// Orders the members of one rank.
     pub cost: Duration,
     pub has_capacity: bool,
+    /// Since when requested commitments have been outstanding.
+    pub refill_started_at: Option<Duration>,
 }
 
 impl Candidate {
@@ -89,6 +91,8 @@ impl Candidates {
         );
         let barred_mask = group.excluded_mask | omitted_mask;
         let failed_mask = request.since_dispatch.failed_mask | progress.overdue_mask;
+        let typical_round_time = (request.class == TrafficClass::Release)
+            .then(|| compute_typical_round_time(now, group, signers));
         let describe_member = |(member, signer_index): (MemberIndex, usize)| {
             let signer = &signers[signer_index];
             // P4: only a leader knows whether a cheater is still a member, and it repeats the dispatch.
@@ -124,9 +128,16 @@ impl Candidates {
                 rng.random_range(0.0..0.5)
             };
             let queue_time = link.get_queue_time(request.class, 0);
-            // Queues move more slowly on busy machines, which the margin shows.
-            let queue_cost = (link.get_queue_allowance(request.class, 0) / 2)
-                .max(margin * link.count_preceding_rounds(request.class) / ROUNDS_PER_MARGIN);
+            let cost = if let Some(typical_time) = typical_round_time {
+                // Without the random part, all coordinators would give their last batches to the same members.
+                link.estimate_batch_time(now, typical_time)
+                    + typical_time.mul_f32(fraction * MAX_BATCH_SIZE as f32)
+            } else {
+                // Queues move more slowly on busy machines, which the margin shows.
+                let queue_cost = (link.get_queue_allowance(request.class, 0) / 2)
+                    .max(margin * link.count_preceding_rounds(request.class) / ROUNDS_PER_MARGIN);
+                latency + queue_cost + timeout.saturating_sub(latency).mul_f32(fraction)
+            };
             let silence_class = SilenceClass::from_silence(now - link.last_message_at);
             let expected_stall_delay = (timeout.min(MAX_MEASURED_TIMEOUT))
                 .mul_f32(signers.stall_risk.get_probability(silence_class));
@@ -149,8 +160,9 @@ impl Candidates {
                 queue_time,
                 silence_class,
                 expected_stall_delay,
-                cost: latency + queue_cost + timeout.saturating_sub(latency).mul_f32(fraction),
+                cost,
                 has_capacity,
+                refill_started_at: link.pool.get_request_time(),
             })
         };
         let mut members = Vec::from_iter(group.iter_members().filter_map(describe_member));
@@ -201,6 +213,27 @@ impl Candidates {
             .ok_or(eligible_mask & !available_mask)
     }
 
+    /// Yields the members that only lack commitments to replace a more distant one of `selected_mask`,
+    /// each with the time until which a release waits for those.
+    ///
+    /// A distant member's commitments take a long round trip to replace, so a release that used them in
+    /// place of a near member's would need that round trip for its last packages.
+    pub fn iter_awaited_refills(
+        &self,
+        now: Duration,
+        selected_mask: MemberMask,
+    ) -> impl Iterator<Item = (MemberIndex, Duration)> {
+        let last = self.iter_masked(selected_mask).last();
+        self.members.iter().filter_map(move |candidate| {
+            let last = last?;
+            let is_better = candidate.rank == Rank::default() && candidate.cost < last.cost;
+            let deadline =
+                candidate.refill_started_at? + (last.latency / 2).checked_sub(candidate.latency)?;
+            (is_better && !candidate.has_capacity && now < deadline)
+                .then_some((candidate.member, deadline))
+        })
+    }
+
     /// Returns t members, taken from the best of each of the disjoint `masks` in turn.
     pub fn fill_set(&self, masks: impl IntoIterator<Item = MemberMask>) -> Option<MemberMask> {
         let members = masks.into_iter().flat_map(|mask| self.iter_masked(mask));
@@ -211,4 +244,14 @@ impl Candidates {
         );
         (mask.len() == self.threshold).then_some(mask)
     }
+}
+
+/// Returns the median of the members' measured times for a round of a release. Near members show it
+/// long before the first share of a distant one.
+fn compute_typical_round_time(now: Duration, group: &GroupState, signers: &Signers) -> Duration {
+    let mut times = Vec::from_iter(group.iter_members().filter_map(|(_, signer_index)| {
+        (signers[signer_index].get_ready_link()?.release_queue).get_measured_round_time(now)
+    }));
+    times.sort_unstable();
+    (times.get(times.len() / 2).copied()).unwrap_or(DEFAULT_ROUND_TIME)
 }

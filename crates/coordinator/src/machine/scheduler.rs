@@ -14,7 +14,9 @@ use crate::{
     job::Work,
     requests::MAX_BATCH_SIZE,
     selection::{Candidate, Candidates, Health, Rank},
-    signers::{MAX_MEASURED_TIMEOUT, RESERVE_SIZE, SILENCE_TIMEOUT, estimate_service_time},
+    signers::{
+        MAX_MEASURED_TIMEOUT, RESERVE_SIZE, SILENCE_TIMEOUT, Signers, estimate_service_time,
+    },
 };
 
 /// For each class, and enough to keep the worker threads busy. Further requests wait in the fair queue,
@@ -168,6 +170,17 @@ impl Coordinator {
             return Ok(None);
         };
         if !request.since_dispatch.has_started {
+            if request.class == TrafficClass::Release {
+                let mut awaited_mask = MemberMask::EMPTY;
+                for (member, deadline) in candidates.iter_awaited_refills(now, mask) {
+                    let signer_index = self.groups[request.group_index].get_signer_index(member);
+                    self.signers.limit_wait(signer_index, deadline);
+                    awaited_mask.insert(member);
+                }
+                if !awaited_mask.is_empty() {
+                    return Err(Wait::Members(awaited_mask));
+                }
+            }
             // Only the oldest request continues behind a partition.
             let is_shared = request.class != TrafficClass::Single
                 && self.can_share_selection(serial)
@@ -438,13 +451,35 @@ impl Coordinator {
         let [single_count, release_count, backfill_count] = self.requests.count_queued(group_index);
         let bulk_count = release_count + backfill_count;
         let member_count = group.group.descriptor.members.len();
-        let needed_count = ((single_count + bulk_count) * group.get_threshold())
-            .div_ceil(member_count)
-            + RESERVE_SIZE * usize::from(bulk_count > 0);
+        let count_equal_part =
+            |request_count: usize| (request_count * group.get_threshold()).div_ceil(member_count);
+        let reserve_size = RESERVE_SIZE * usize::from(bulk_count > 0);
+        let get_latency = |signers: &Signers, signer_index: usize| {
+            Some(
+                signers[signer_index]
+                    .get_ready_link()?
+                    .latency
+                    .get_latency(),
+            )
+        };
+        let max_latency = (group.iter_members().filter(|_| release_count > 0))
+            .filter_map(|(_, signer_index)| get_latency(&self.signers, signer_index))
+            .max();
         for (member, signer_index) in group.iter_members() {
-            if !group.excluded_mask.contains(member) {
-                self.signers.refill_pool(now, signer_index, needed_count);
+            if group.excluded_mask.contains(member) {
+                continue;
             }
+            let is_near = max_latency.is_some_and(|max_latency| {
+                get_latency(&self.signers, signer_index) < Some(max_latency / 2)
+            });
+            // A near member may sign all of a release, whose next batch should not wait for it.
+            let needed_count = match is_near {
+                true => {
+                    count_equal_part(single_count + backfill_count) + release_count + MAX_BATCH_SIZE
+                }
+                false => count_equal_part(single_count + bulk_count),
+            };
+            (self.signers).refill_pool(now, signer_index, needed_count + reserve_size);
         }
     }
 
@@ -521,7 +556,7 @@ impl Coordinator {
         });
         let commitments = mask.iter().map(|member| {
             let link = self.signers[group.get_signer_index(member)].get_link_mut();
-            link.add_round(round_counter, class, cost);
+            link.add_round(now, round_counter, class, cost);
             (
                 member,
                 link.pool

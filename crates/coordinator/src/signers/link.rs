@@ -12,6 +12,7 @@ use super::{
     MAX_INITIAL_POOL_SIZE,
     latency::Latency,
     pool::{Pool, RESERVE_SIZE},
+    release_queue::{ReleaseQueue, scale_round_time},
 };
 use crate::requests::MAX_BATCH_SIZE;
 
@@ -20,6 +21,8 @@ pub const SERVICE_TIME: Duration = Duration::from_micros(300);
 /// A timeout allows this multiple of the queue time, since the signer also serves the other
 /// coordinators. Selection expects half of it.
 const QUEUE_TIME_FACTOR: u32 = 6;
+/// The time for each round of one coordinator, until a release has shown it.
+pub const DEFAULT_ROUND_TIME: Duration = SERVICE_TIME.saturating_mul(QUEUE_TIME_FACTOR / 2);
 /// With one more package of the largest size, this fits the send queue of a link.
 const WINDOW: Cost = 20 << 20;
 /// So many windows of unanswered packages stay within what a signer admits from one coordinator.
@@ -73,6 +76,7 @@ pub struct Link {
     pub is_ready: bool,
     pub pool: Pool,
     pub latency: Latency,
+    pub release_queue: ReleaseQueue,
     /// The earliest deadline since the last message.
     pub silent_at: Option<Duration>,
     pub last_message_at: Duration,
@@ -168,6 +172,17 @@ impl Link {
         estimate_service_time(self.sum_pending_costs(class) + added_cost)
     }
 
+    /// Returns the time until the last share of a new batch of a release. `typical_time` is that of a
+    /// round at the group's other members.
+    pub fn estimate_batch_time(&self, now: Duration, typical_time: Duration) -> Duration {
+        let (class, latency) = (TrafficClass::Release, self.latency.get_latency());
+        let round_time = (self.release_queue).estimate_round_time(now, latency, typical_time);
+        let added_cost = self.sum_pending_costs(class) - self.pending_costs[class as usize]
+            + MAX_BATCH_SIZE as Cost * ROUND_COST;
+        (self.release_queue).estimate_drain_time(now, latency, round_time)
+            + scale_round_time(round_time, added_cost)
+    }
+
     /// Returns what the preceding packages, the requested commitments and `added_cost` add to a timeout.
     pub fn get_queue_allowance(&self, class: TrafficClass, added_cost: Cost) -> Duration {
         QUEUE_TIME_FACTOR * self.get_queue_time(class, added_cost)
@@ -197,8 +212,17 @@ impl Link {
             .min(max_size)
     }
 
-    pub fn add_round(&mut self, round_counter: u64, class: TrafficClass, cost: Cost) {
+    pub fn add_round(
+        &mut self,
+        now: Duration,
+        round_counter: u64,
+        class: TrafficClass,
+        cost: Cost,
+    ) {
         assert!(self.pending_rounds.insert(round_counter));
+        if class == TrafficClass::Release {
+            self.release_queue.add_round(now, cost);
+        }
         self.pending_costs[class as usize] += cost;
         if cost > MAX_SMALL_COST {
             self.transferring_rounds.insert(round_counter);
@@ -219,6 +243,9 @@ impl Link {
     pub fn remove_round(&mut self, round_counter: u64, class: TrafficClass, cost: Cost) {
         assert!(self.pending_rounds.remove(&round_counter));
         self.pending_costs[class as usize] -= cost;
+        if class == TrafficClass::Release {
+            self.release_queue.remove_round(cost);
+        }
         self.end_transfer(round_counter, cost);
         assert_eq!(self.pending_rounds.is_empty(), self.pending_costs == [0; 3]);
     }
@@ -239,7 +266,12 @@ mod tests {
         let mut round_count = 0;
         while link.has_commitment(TrafficClass::Backfill) {
             link.pool.take_commitment();
-            link.add_round(round_count, TrafficClass::Backfill, ROUND_COST);
+            link.add_round(
+                Duration::ZERO,
+                round_count,
+                TrafficClass::Backfill,
+                ROUND_COST,
+            );
             round_count += 1;
         }
         assert!(link.has_commitment(TrafficClass::Single));

@@ -6,6 +6,7 @@ mod link;
 mod pool;
 mod queueing_delay;
 mod reachability;
+mod release_queue;
 mod stall_risk;
 mod state;
 mod waiters;
@@ -28,7 +29,7 @@ use self::{
     stall_risk::StallRisk,
 };
 pub use self::{
-    link::{SERVICE_TIME, estimate_service_time},
+    link::{DEFAULT_ROUND_TIME, SERVICE_TIME, estimate_service_time},
     pool::RESERVE_SIZE,
     reachability::SILENCE_TIMEOUT,
     stall_risk::SilenceClass,
@@ -55,6 +56,7 @@ enum Timer {
     Ping(usize),
     Refill(usize),
     Wait(usize),
+    Wake(usize),
 }
 
 pub struct Signers {
@@ -242,6 +244,10 @@ impl Signers {
     pub fn record_share(&mut self, now: Duration, attempt: &Attempt, slot: &Slot) {
         let (link, sent_at) = (self[slot.signer_index].get_link_mut(), attempt.sent_at);
         link.record_share(now, now - sent_at, slot.preceding_round_count);
+        if attempt.class == TrafficClass::Release {
+            let due_at = sent_at + link.latency.get_round_trip();
+            link.release_queue.record_share(now, due_at, attempt.cost);
+        }
         if let Some(delay) =
             (link.latency).record_share(now, sent_at, attempt.class, slot.queue_time)
             && slot.is_sample
@@ -285,6 +291,7 @@ impl Signers {
             return;
         };
         let count = link.pool.start_refill(
+            now,
             (min_size, link.compute_useful_pool_size(margin)),
             link.get_pending_rounds().len(),
             needed_count,
@@ -313,6 +320,11 @@ impl Signers {
             self.timers
                 .set(Timer::Wait(index), now + MAX_MEASURED_TIMEOUT);
         }
+    }
+
+    /// Wakes the groups that wait for the signer at `deadline`, or earlier.
+    pub fn limit_wait(&mut self, index: usize, deadline: Duration) {
+        self.timers.advance(Timer::Wake(index), deadline);
     }
 
     pub fn record_transfer(&mut self, index: usize, round_counter: u64, cost: Cost) {
@@ -404,6 +416,7 @@ impl Signers {
                     }
                     self.wake_groups(index);
                 }
+                Timer::Wake(index) => self.wake_groups(index),
                 Timer::Refill(index) => {
                     self[index].get_link_mut().pool.expire_refill();
                     self.wake_groups(index);

@@ -2,7 +2,7 @@
 //!
 //! Each reply returns a commitment, so the pool is also the link's window in packages.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use frostproof_protocol::wire::{MAX_POOL_SIZE, WireCommitment};
 
@@ -18,6 +18,8 @@ const REFILL_STEP_SIZE: usize = 8;
 pub struct Pool {
     commitments: VecDeque<WireCommitment>,
     requested_count: usize,
+    /// When `requested_count` last rose from zero.
+    requested_at: Duration,
     /// A request timed out, and no commitment has arrived since.
     has_missed_refill: bool,
     /// A group has waited for a commitment, and none has been used since.
@@ -33,6 +35,11 @@ impl Pool {
 
     pub fn get_requested_count(&self) -> usize {
         self.requested_count
+    }
+
+    /// Returns since when requested commitments have been outstanding.
+    pub fn get_request_time(&self) -> Option<Duration> {
+        (self.requested_count > 0).then_some(self.requested_at)
     }
 
     pub fn has_missed_refill(&self) -> bool {
@@ -78,6 +85,7 @@ impl Pool {
     /// `needed_count` to come. The pool grows to at least `min_size`, and otherwise to at most `max_size`.
     pub fn start_refill(
         &mut self,
+        now: Duration,
         (min_size, max_size): (usize, usize),
         pending_count: usize,
         needed_count: usize,
@@ -89,6 +97,7 @@ impl Pool {
             .min(max_size)
             .max(min_size)
             .saturating_sub(size);
+        self.requested_at = self.get_request_time().unwrap_or(now);
         self.requested_count += count;
         count
     }

@@ -116,16 +116,15 @@ fn timeouts_follow_a_longer_path_without_single_requests() {
 }
 
 /// Returns whether a single request is signed within a second, while the members' hooks hold each
-/// round of another group's release of `release_size` requests.
-fn is_signed_beside_held_release(release_size: usize) -> bool {
+/// round of another group's single requests and release.
+fn is_signed_beside_held_rounds(single_count: usize, release_size: usize) -> bool {
     let mut network = start_model(2);
     let set_reply_delay = |network: &mut Network, delay| {
         (network.signers.iter_mut()).for_each(|signer| signer.reply_delay = delay)
     };
     set_reply_delay(&mut network, ms(5000));
-    // The leader dispatches the first 16 requests of a release as single ones.
-    network.submit_requests(1, 16);
-    network.submit_batch(1, TrafficClass::Release, release_size - 16);
+    network.submit_requests(1, single_count);
+    network.submit_batch(1, TrafficClass::Release, release_size);
     network.run_for(ms(3000));
     set_reply_delay(&mut network, ms(0));
     let index = network.submit_requests(0, 1).start;
@@ -134,11 +133,21 @@ fn is_signed_beside_held_release(release_size: usize) -> bool {
 }
 
 #[test]
+fn release_that_waits_for_slow_hooks_delays_no_other_group() {
+    for release_size in [17, 100, 300, 1000, 5000] {
+        assert!(
+            is_signed_beside_held_rounds(0, release_size),
+            "{release_size}"
+        );
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: held rounds keep all commitments")]
-fn known_issue_k43_release_that_waits_for_slow_hooks_delays_another_group() {
-    assert!(is_signed_beside_held_release(17));
+fn known_issue_k43_release_and_single_requests_that_wait_for_slow_hooks_delay_another_group() {
+    assert!(is_signed_beside_held_rounds(16, 1));
     assert!(
-        is_signed_beside_held_release(1000),
+        is_signed_beside_held_rounds(32, 1000),
         "known issue: held rounds keep all commitments"
     );
 }

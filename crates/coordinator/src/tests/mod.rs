@@ -12,6 +12,7 @@ mod lossy_stream;
 mod network;
 mod open_cases;
 mod random_faults;
+mod releases;
 mod retention;
 mod saturation;
 mod scripted_signer;
