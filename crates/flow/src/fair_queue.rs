@@ -198,6 +198,22 @@ impl<Owner: Clone + Eq + Hash, Item> FairQueue<Owner, Item> {
         }
     }
 
+    /// Gives `owner` a whole turn, after which the interrupted one continues. Returns false, and does
+    /// nothing, if `owner` is paused or has no items.
+    pub fn start_turn(&mut self, owner: &Owner) -> bool {
+        let Some(&index) =
+            (self.lane_indexes.get(owner)).filter(|index| !self.lanes[**index].is_paused)
+        else {
+            return false;
+        };
+        self.ready_ring.remove(&mut self.lanes, index);
+        self.ready_ring.push_back(&mut self.lanes, index);
+        self.ready_ring.head_index = Some(index);
+        let lane = &mut self.lanes[index];
+        lane.deficit = lane.deficit.max((self.get_quantum)(owner));
+        true
+    }
+
     /// Skips `owner` until it is resumed or has no items left. It gains no deficit meanwhile.
     pub fn pause_owner(&mut self, owner: &Owner) {
         if let Some(&index) = self.lane_indexes.get(owner)

@@ -99,7 +99,13 @@ impl AdmissionLimits {
             } else if load > light_limits[index] {
                 (limit / 4).max(share * (request.group_count - 1))
             } else {
-                share * (request.group_count - 1)
+                // Without the slope, a full cluster would reject the requests of all groups alike.
+                // With it, their loads are cut at one level, which a less busy group never reaches.
+                let slope = [
+                    (limit - subtract_reserve(limit)) / light_limits[0].max(1),
+                    0,
+                ];
+                share * (request.group_count - 1) + slope[index] * load
             };
             limit - reserved.min(limit / 2)
         });
@@ -123,7 +129,11 @@ impl AdmissionLimits {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
+    use frostproof_protocol::Name;
     use frostproof_store::LoadTable;
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
 
     use super::*;
 
@@ -161,10 +171,48 @@ mod tests {
     fn stuck_groups_leave_capacity_for_other_groups() {
         let counts = fill_groups(|_| Priority::Normal, 4096);
         assert_eq!(counts[..3], [12_000, 4000, 188]);
-        // The shares of the first 65 groups stay unused.
+        // The shares of the first 189 groups stay unused.
         assert_eq!(
             (counts.iter().min(), counts.iter().sum()),
-            (Some(&1), 31_935)
+            (Some(&1), 31_811)
+        );
+    }
+
+    /// Each step offers 2.5 times the capacity by Zipf's law, and finishes the oldest requests.
+    #[test]
+    fn overload_rejects_only_the_requests_of_groups_above_their_equal_rate() {
+        const STEP_CAPACITY: usize = 88;
+        let (limits, mut loads) = (AdmissionLimits::default(), LoadTable::default());
+        let groups: Vec<Name> = (0..GROUP_COUNT)
+            .map(|index| format!("group-{index}").parse().unwrap())
+            .collect();
+        let request = AdmissionRequest {
+            priority: Priority::Normal,
+            size_bytes: 300,
+            is_group_stalled: false,
+            group_count: GROUP_COUNT,
+        };
+        let (mut pending, mut rng) = (VecDeque::new(), StdRng::seed_from_u64(1));
+        let mut last_rejected_index = 0;
+        for _ in 0..2000 {
+            for _ in 0..STEP_CAPACITY * 5 / 2 {
+                let index = (GROUP_COUNT as f64).powf(rng.random()) as usize - 1;
+                match limits.check_request(&request, loads.get_loads(&groups[index])) {
+                    Ok(()) => {
+                        loads.add_request(&groups[index], request.priority, request.size_bytes);
+                        pending.push_back(index);
+                    }
+                    Err(_) => last_rejected_index = index.max(last_rejected_index),
+                }
+            }
+            for index in pending.drain(..STEP_CAPACITY) {
+                loads.remove_request(&groups[index], request.priority, request.size_bytes);
+            }
+        }
+        // About 400 groups are above the equal rate. The rest allows for random bursts.
+        assert!(
+            (100..GROUP_COUNT / 2).contains(&last_rejected_index),
+            "{last_rejected_index}"
         );
     }
 
@@ -208,8 +256,8 @@ mod tests {
     #[test]
     #[should_panic(expected = "known issue: a healthy group keeps only its equal share")]
     fn known_issue_k16_unreported_stuck_groups_block_a_second_small_request() {
-        // The first 100 groups leave nothing but the shares.
-        let count = fill_groups(|_| Priority::Normal, 4096)[100];
+        // The first 200 groups leave nothing but the shares.
+        let count = fill_groups(|_| Priority::Normal, 4096)[200];
         assert!(
             count > 1,
             "known issue: a healthy group keeps only its equal share"

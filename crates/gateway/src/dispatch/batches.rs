@@ -76,7 +76,7 @@ impl Dispatcher {
             return false;
         }
         let (mut previous_index, mut sent_count) = (None, 0);
-        while let Some((&lane, key)) = self.queues[class].peek() {
+        while let Some((lane, key, is_by_age)) = self.queues.select_turn(class) {
             let id = key.id;
             let (pending, group) = (&self.requests[&id], &mut self.groups[lane.0]);
             if self.timers.contains(&Timer::Hold(id)) {
@@ -110,7 +110,11 @@ impl Dispatcher {
                         _ => max_size,
                     };
                     let max_size = max_size.min(MAX_BATCH_SIZE - sent_count);
-                    sent_count += self.send_batch(context, id, index, max_size, is_sample);
+                    let batch_size = self.send_batch(context, id, index, max_size, is_sample);
+                    sent_count += batch_size;
+                    if class == TrafficClass::Single {
+                        self.queues.record_turn(is_by_age, batch_size);
+                    }
                     previous_index = Some(index);
                     // Groups alternate by the batch, so the mix of round trips in flight stays even.
                     if class != TrafficClass::Single && lane.1 == SizeClass::Small {
@@ -242,7 +246,7 @@ impl Dispatcher {
             if id != first_id && !can_follow() {
                 break;
             }
-            self.queues[class].pop();
+            self.queues.pop_request(pending);
             batch.requests.push(DispatchedRequest {
                 request_id: id,
                 statement: pending.request.statement.clone(),

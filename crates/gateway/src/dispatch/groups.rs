@@ -63,6 +63,9 @@ pub(super) struct GroupState {
     /// The time of the first failure since the last signature, and how long its request had then waited for one.
     first_failure: Option<(Duration, Duration)>,
     pub last_signed_at: Option<Duration>,
+    /// The single requests that its last result allows it at one coordinator: a turn more than it
+    /// had in flight, unless that result was slow. So a group that stalls gains no further credit.
+    pub earned_single_count: usize,
     shares: Vec<Share>,
     releases: ReleaseDetector,
     latency: LatencyEstimator,
@@ -124,6 +127,7 @@ impl Groups {
                 failing_since_unix_ms: None,
                 first_failure: None,
                 last_signed_at: None,
+                earned_single_count: 0,
                 shares: Vec::new(),
                 releases: ReleaseDetector::default(),
                 latency: LatencyEstimator::default(),
@@ -157,7 +161,16 @@ impl Groups {
         latency: Duration,
         is_sampled: bool,
     ) {
+        let is_slow = latency > 2 * self.get_latency();
         let state = &mut self.states[pending.group_index];
+        if pending.class == TrafficClass::Single {
+            let counts =
+                (state.shares.iter()).map(|share| share.loads[pending.class].request_count);
+            state.earned_single_count = match is_slow {
+                true => 0,
+                false => counts.max().unwrap_or(0) + TURN_SIZE,
+            };
+        }
         match pending.class {
             TrafficClass::Backfill => state
                 .backfill_latency

@@ -1,6 +1,14 @@
 //! The requests that wait for a dispatch: one fair queue of groups for each traffic class.
+//!
+//! With equal turns alone, a group's backlog would drain at the rate of one group among all that wait.
+//! So half of the small single requests are taken from the group whose request is oldest. None then
+//! waits much longer than the whole queue takes, and every group keeps at least half of its equal
+//! share (`journal/decisions/wait-under-overload.md`).
 
-use std::ops::{Index, IndexMut};
+use std::{
+    collections::BTreeSet,
+    ops::{Index, IndexMut},
+};
 
 use frostproof_flow::{Cost, FairQueue, ROUND_COST, SizeClass, compute_cost};
 use frostproof_protocol::wire::TrafficClass;
@@ -34,6 +42,10 @@ impl<T> IndexMut<TrafficClass> for ByClass<T> {
 /// Holds exactly the requests whose stage is `Queued`. A lane without credit is paused.
 pub(super) struct Queues {
     queues: ByClass<FairQueue<Lane, RequestKey>>,
+    /// The first request of each lane of small single requests.
+    single_heads: BTreeSet<(RequestKey, Lane)>,
+    /// The single requests that the rotation has sent, less those that turns by age have.
+    age_credit: isize,
     /// Whether a paused lane may have become able to dispatch.
     has_new_credit: bool,
     /// Whether the last pass over each queue ended because no coordinator had credit.
@@ -52,6 +64,8 @@ impl Default for Queues {
                 TrafficClass::Single => FairQueue::new(|_| SINGLE_QUANTUM),
                 TrafficClass::Release | TrafficClass::Backfill => FairQueue::new(get_batch_quantum),
             })),
+            single_heads: BTreeSet::new(),
+            age_credit: 0,
             has_new_credit: false,
             is_saturated: ByClass::default(),
         }
@@ -61,13 +75,59 @@ impl Default for Queues {
 impl Queues {
     pub(super) fn push_request(&mut self, pending: &PendingRequest) {
         let cost = compute_cost(pending.get_size_bytes());
-        self.queues[pending.class].push_sorted(pending.get_lane(), pending.key, cost);
+        self.update_lane(pending, |queue| {
+            queue.push_sorted(pending.get_lane(), pending.key, cost)
+        });
         // As the new head of a paused lane, a retry may have other coordinators to go to.
         self.has_new_credit |= pending.dispatch_count > 0;
     }
 
     pub(super) fn remove_request(&mut self, pending: &PendingRequest) {
-        self.queues[pending.class].remove_sorted(&pending.get_lane(), &pending.key);
+        self.update_lane(pending, |queue| {
+            queue.remove_sorted(&pending.get_lane(), &pending.key)
+        });
+    }
+
+    /// `pending` must be next in its queue.
+    pub(super) fn pop_request(&mut self, pending: &PendingRequest) {
+        self.update_lane(pending, |queue| _ = queue.pop());
+    }
+
+    fn update_lane(
+        &mut self,
+        pending: &PendingRequest,
+        update: impl FnOnce(&mut FairQueue<Lane, RequestKey>),
+    ) {
+        let (queue, lane) = (&mut self.queues[pending.class], pending.get_lane());
+        if (pending.class, lane.1) != (TrafficClass::Single, SizeClass::Small) {
+            return update(queue);
+        }
+        let previous_head = queue.get_first_item(&lane).copied();
+        update(queue);
+        let head = queue.get_first_item(&lane).copied();
+        if head != previous_head {
+            if let Some(key) = previous_head {
+                self.single_heads.remove(&(key, lane));
+            }
+            self.single_heads.extend(head.map(|key| (key, lane)));
+        }
+    }
+
+    /// Returns the lane that has the turn and its first request, and whether it has the turn by age.
+    pub(super) fn select_turn(&mut self, class: TrafficClass) -> Option<(Lane, RequestKey, bool)> {
+        let queue = &mut self.queues[class];
+        let is_by_age = class == TrafficClass::Single
+            && self.age_credit > 0
+            && (self.single_heads.iter()).any(|(_, lane)| queue.start_turn(lane));
+        queue.peek().map(|(lane, key)| (*lane, *key, is_by_age))
+    }
+
+    /// Records a turn of single requests.
+    pub(super) fn record_turn(&mut self, is_by_age: bool, sent_count: usize) {
+        self.age_credit = match is_by_age {
+            true => self.age_credit - sent_count as isize,
+            false => (self.age_credit + sent_count as isize).min(TURN_SIZE as isize),
+        };
     }
 
     pub(super) fn record_new_credit(&mut self) {

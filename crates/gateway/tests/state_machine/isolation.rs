@@ -465,3 +465,69 @@ fn requests_below_1_mib_do_not_keep_passing_a_larger_one() {
     });
     assert!(is_dispatched);
 }
+
+/// Commits `count` requests to `group`, each in a call of its own.
+fn submit_single_requests(harness: &mut Harness, group: &str, count: usize) -> Vec<RequestId> {
+    let submit_request = |_| {
+        let label = harness.reader.get_totals().accepted_count.to_string();
+        harness.submit_request(group, &label, NO_DEADLINE)
+    };
+    (0..count).map(submit_request).collect()
+}
+
+/// Keeps 300 groups backlogged, behind a backlog of `group-1`. Returns how many requests of other groups
+/// are signed before that has drained, and before a later request of `group-2`.
+fn count_results_ahead_under_overload(backlog_count: usize) -> [usize; 2] {
+    const LATENCY_MS: u64 = 600;
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    let names = harness.add_groups(300);
+    let count_signed = |harness: &Harness| harness.reader.get_totals().signed_count as usize;
+    let mut run_step = |harness: &mut Harness| {
+        while harness.reader.get_totals().accepted_count as usize - count_signed(harness) < 9000 {
+            (names.iter()).for_each(|name| drop(submit_single_requests(harness, name, 1)));
+        }
+        let mut jitter_ms = (0..LATENCY_MS / 2).cycle().step_by(7);
+        model.run(harness, 50, |_, _| Reply::Sign {
+            latency_ms: LATENCY_MS - jitter_ms.next().unwrap(),
+        });
+    };
+    (0..30).for_each(|_| run_step(&mut harness));
+    [("group-1", backlog_count), ("group-2", 1)].map(|(group, count)| {
+        let ids = submit_single_requests(&mut harness, group, count);
+        let initial_count = count_signed(&harness);
+        while harness.get_result(ids[count - 1]).is_none() {
+            run_step(&mut harness);
+        }
+        count_signed(&harness) - initial_count - count
+    })
+}
+
+#[test]
+fn backlog_under_overload_waits_at_most_twice_the_queue() {
+    let counts = count_results_ahead_under_overload(1000);
+    assert!(counts.iter().all(|count| *count < 2 * 9000), "{counts:?}");
+}
+
+#[test]
+fn old_backlogs_of_other_groups_leave_a_light_group_half_of_the_dispatches() {
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    let names = harness.add_groups(400);
+    let (busy_names, light_names) = names.split_at(200);
+    for name in busy_names {
+        submit_single_requests(&mut harness, name, 60);
+    }
+    let submit_request = |name: &String| submit_single_requests(&mut harness, name, 1)[0];
+    let mut ids = Vec::from_iter(light_names.iter().map(submit_request));
+    let initial_count = harness.dispatches.len();
+    let mut dispatch_count = 0;
+    while !ids.is_empty() {
+        model.run(&mut harness, 1, |_, dispatch| {
+            dispatch_count += usize::from(!ids.is_empty());
+            ids.retain(|id| *id != dispatch.request_id);
+            SIGN
+        });
+    }
+    // One rotation has a turn of 16 for each busy group, and the light groups' requests.
+    let count = dispatch_count - initial_count;
+    assert!(count <= 2 * (200 * 16 + 200), "{count}");
+}

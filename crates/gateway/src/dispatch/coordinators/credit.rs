@@ -19,6 +19,8 @@ const INITIAL_CREDIT: Load = Load {
 /// A group may hold half as many requests as remain free, so that no number of groups takes them all. It
 /// gets only this fraction of the free bytes, which delay the other groups on each link that they cross.
 const BYTE_SHARE_DIVISOR: usize = 32;
+/// A group whose results are as fast as the others' may hold this fraction of the requests, even if none is free.
+const EARNED_SHARE_DIVISOR: usize = 8;
 /// Backfill gets at most this fraction of the granted requests, and of the bytes.
 const BACKFILL_CREDIT_DIVISOR: usize = 2;
 
@@ -165,7 +167,11 @@ impl CreditWindow {
             TrafficClass::Backfill => usize::MAX,
             // The reserve of single requests remains in any case.
             TrafficClass::Release if group.is_signing() => self.get_free_count(pending.class),
-            _ => self.get_free_count(pending.class) / 2,
+            TrafficClass::Release => self.get_free_count(pending.class) / 2,
+            // Under overload nothing is free, and a backlog would drain at one turn per latency.
+            TrafficClass::Single => (group.earned_single_count)
+                .min(self.get_max_count(pending.class) / EARNED_SHARE_DIVISOR)
+                .max(self.get_free_count(pending.class) / 2),
         };
         share.request_count < max_count.max(TURN_SIZE)
             && self.has_free_bytes(share.size_bytes, pending.get_size_bytes())
