@@ -292,6 +292,8 @@ fn configure_http() -> auto::Builder<TokioExecutor> {
         .max_send_buf_size(SLICE_BYTES)
         .max_header_list_size(SLICE_BYTES as u32)
         .keep_alive_interval(IDLE_TIMEOUT)
+        // A client cancels all its calls when it moves on from a gateway that has stalled.
+        .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAMS as usize)
         .max_concurrent_streams(MAX_CONCURRENT_STREAMS);
     http
 }

@@ -403,12 +403,9 @@ async fn is_answered_after_cancellations(gateway: &Gateway, cancelled_count: u8)
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: cancelled calls close their connection")]
-async fn known_issue_k47_over_20_cancelled_calls_close_their_http2_connection() {
+async fn cancelled_calls_do_not_close_their_http2_connection() {
     let (_cluster, leader, _) = Cluster::start(Default::default()).await;
-    assert!(is_answered_after_cancellations(&leader, 15).await);
-    assert!(
-        is_answered_after_cancellations(&leader, 30).await,
-        "known issue: cancelled calls close their connection"
-    );
+    for cancelled_count in [15, 30, 120] {
+        assert!(is_answered_after_cancellations(&leader, cancelled_count).await);
+    }
 }
