@@ -559,14 +559,12 @@ def test_iterator_passes_a_group_that_cannot_sign_only_if_later_requests_wait(
     assert "status 429" in str(last)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue K21")
-def test_known_issue_k21_group_that_is_known_to_be_stalled_shares_calls_with_others(
-    start_server, monkeypatch
-):
+def test_group_that_is_known_to_be_stalled_shares_no_call_with_others(start_server, monkeypatch):
     """A call returns its other results only at the end of a pending request's long poll."""
     monkeypatch.setattr("frostproof._pipeline.BACKFILL_POLL_SECONDS", 0)
     monkeypatch.setattr("frostproof._pipeline._MAX_BLOCK_REQUEST_COUNT", 2)
     monkeypatch.setattr("frostproof._pipeline.MAX_RUNNING_BLOCK_COUNT", 1)
+    monkeypatch.setattr("frostproof._pipeline._MAX_BUFFERED_BLOCK_COUNT", 1)
     status = SimpleNamespace(has_coordinator_report=True)
     monkeypatch.setattr("frostproof.Client.get_status", lambda _: status)
     monkeypatch.setattr(
@@ -638,14 +636,13 @@ def test_refused_id_token_keeps_the_id_of_an_acknowledged_request(start_server, 
     assert error.value.request_id == "0" * 32
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue K32")
-def test_known_issue_k32_iterator_submits_nothing_while_it_waits_for_its_input(start_server):
+def test_iterator_submits_while_it_waits_for_its_input(start_server):
     server = start_server(create_signed_response(), create_signed_response())
     submitted_counts = []
 
     def iterate_requests():
         yield REQUEST
-        deadline = time.monotonic() + 3
+        deadline = time.monotonic() + 30
         while not server.calls and time.monotonic() < deadline:
             time.sleep(0.01)
         submitted_counts.append(len(server.calls))

@@ -118,7 +118,8 @@ class Client:
 
         It reads ahead by a bounded amount, so `requests` may be endless. `timeout_seconds` applies
         to each request from its submission. The requests of a group that cannot sign end earlier,
-        with `ClientTimeoutError`, if they keep later ones from being read.
+        with `ClientTimeoutError`, if they keep later ones from being read. The calling thread reads
+        `requests`, so while that blocks, requests are submitted but no result is yielded.
         """
         thread_count = 2 * _KEY_LOOKUP_THREAD_COUNT // MAX_RUNNING_BLOCK_COUNT
 
