@@ -27,6 +27,7 @@ use crate::{
         is_retryable_status,
     },
     key_lookups::KeyLookups,
+    pipeline::lock,
     signing::{UnverifiedResult, verify_result, verify_results},
 };
 
@@ -156,6 +157,9 @@ impl Client {
             tokio::select! {
                 Some((outcome, chunk_bytes)) = calls.next() => {
                     upload_bytes -= chunk_bytes;
+                    if outcome.results.iter().any(|(_, result)| result.is_ok()) {
+                        *lock(&self.batch_signed_at) = Instant::now();
+                    }
                     for (item, result) in outcome.results {
                         on_result(item.index, item.request, result);
                     }

@@ -1,23 +1,36 @@
 //! One HTTP call, sent to the gateways that [`Failover`] selects until its deadline.
 
-use std::{collections::BTreeMap, error::Error as _, io, iter, sync::Mutex, time::Duration};
+use std::{
+    collections::BTreeMap,
+    error::Error as _,
+    io, iter,
+    pin::pin,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use frostproof_protocol::json::parse_json;
 use futures::FutureExt;
+use http_body_util::{BodyExt, Full};
 use reqwest::{
-    Method, Url,
-    header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, HeaderValue, RETRY_AFTER},
+    Body, Method, Url,
+    header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, HeaderMap, HeaderValue, RETRY_AFTER},
 };
 use rustls::CertificateError;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep_until, timeout, timeout_at},
+};
 
 use crate::{
-    ClientOptions, Error, JobIdentity, Problem, SignRequest,
-    connections::Connections,
-    failover::{AttemptOutcome, CallProfile, Failover, MAX_TIMEOUT, send_probe},
+    ClientOptions, Error, JobIdentity, Name, Problem, SignRequest,
+    call_limits::{CallLimits, SHARED_OWNER},
+    connections::{Connections, is_large_body},
+    failover::{AttemptOutcome, Backoff, CallProfile, Failover, MAX_TIMEOUT, send_probe},
+    pipeline::lock,
 };
 
 /// Short, because probes do not detect the loss of a single connection.
@@ -29,6 +42,8 @@ pub(crate) const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const DEFAULT_RETRY_AFTER: Duration = Duration::from_secs(1);
 pub(crate) const AUTHORIZATION_REQUIRED: &str = "authorization_required";
 
+const UNSENT_CAUSE: &str =
+    "the call was not sent, because this client's other calls filled its limits";
 const MAX_RESPONSE_BYTES: usize = 128 << 20;
 /// An extract grows with its signer's groups, and so does each enrollment in it.
 const MAX_EXTRACT_BYTES: usize = 1 << 30;
@@ -39,10 +54,31 @@ const MAX_UPLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) struct Gateways {
     /// One for each of `urls`.
-    connections: Vec<Connections>,
+    connections: Arc<[Connections]>,
     urls: Vec<Url>,
     pub failover: Failover,
+    pub limits: CallLimits,
     pub job_identity: Option<JobIdentity>,
+    /// Of the last failed attempt of any call, for the calls that time out behind it.
+    last_failure: Mutex<Option<(Instant, String)>>,
+}
+
+/// `Err` holds the `Retry-After` of a single submission's 429.
+type AttemptsResult = Result<Result<Response, Error>, Duration>;
+
+/// Notifies when the HTTP library drops it, which it does once the socket has taken the last byte.
+struct UploadedBody(Bytes, Arc<Notify>);
+
+impl AsRef<[u8]> for UploadedBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for UploadedBody {
+    fn drop(&mut self) {
+        self.1.notify_one();
+    }
 }
 
 /// Why the attempts of one call have failed.
@@ -56,6 +92,8 @@ struct Failures {
     authorization_causes: BTreeMap<usize, String>,
     path_retry_count: usize,
     may_be_stored: bool,
+    /// Whether the call has waited only within the client.
+    is_unsent: bool,
 }
 
 impl Failures {
@@ -70,6 +108,7 @@ impl Failures {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Call {
     method: Method,
     /// The segments after `/v1`. Each is percent-encoded.
@@ -81,6 +120,8 @@ pub(crate) struct Call {
     profile: CallProfile,
     is_single_item_batch: bool,
     is_submission: bool,
+    /// Set for the submission of a single request.
+    group: Option<Name>,
     is_publication: bool,
     avoided_gateways: Vec<usize>,
     max_response_bytes: usize,
@@ -109,6 +150,7 @@ impl Call {
             wait: Duration::ZERO,
             is_single_item_batch: false,
             is_submission: false,
+            group: None,
             is_publication: false,
             avoided_gateways: Vec::new(),
             max_response_bytes: MAX_RESPONSE_BYTES,
@@ -166,6 +208,18 @@ impl Call {
     pub fn mark_submission(mut self) -> Self {
         self.is_submission = true;
         self.mark_idempotent()
+    }
+
+    /// Makes a submission count against the client's limits for `group`.
+    pub fn set_group(mut self, group: &Name) -> Self {
+        self.group = Some(group.clone());
+        self
+    }
+
+    fn copy_without_wait(&self) -> Self {
+        let mut call = self.clone();
+        call.query.retain(|(name, _)| *name != "wait");
+        call.set_implicit_wait(Duration::ZERO)
     }
 
     /// One gateway may refuse an edition that another has put into effect.
@@ -267,12 +321,14 @@ impl Gateways {
         let connections = Connections::create_all(options, &urls)?;
         let (probe_connections, probe_urls) = (connections.clone(), urls.clone());
         let failover = Failover::new(urls.len(), response_timeout, move |index| {
-            let http = probe_connections[index].select_client(0);
+            let http = probe_connections[index].get_probe_client();
             let request = http.get(join_path(&probe_urls[index], ["readyz"]));
             send_probe(request, response_timeout).boxed()
         });
         Ok(Self {
             connections,
+            limits: CallLimits::new(urls.len()),
+            last_failure: Mutex::default(),
             urls,
             failover,
             job_identity: options.job_identity.clone(),
@@ -283,30 +339,14 @@ impl Gateways {
     pub async fn execute(&self, call: &Call, deadline: Instant) -> Result<Response, Error> {
         // Before the first attempt, so that the wait for a token does not count as a gateway's silence.
         self.fetch_credential(deadline).await?;
-        let failures = Mutex::new(Failures::default());
-        let lock_failures = || failures.lock().expect("no holder of the lock panics");
-        let send = |index, response_timeout| async move {
-            let credential = match self.fetch_credential(deadline).await {
-                Ok(credential) => credential,
-                Err(error) => {
-                    lock_failures().last_causes.insert(index, error.to_string());
-                    return AttemptOutcome::Unavailable(DEFAULT_RETRY_AFTER);
-                }
-            };
-            let result = self.send(index, call, credential, response_timeout).await;
-            lock_failures().may_be_stored |= call.is_outcome_unknown(&result);
-            match self.classify_result(index, result, &mut lock_failures()) {
-                // An attempt in flight may have passed authentication.
-                AttemptOutcome::Final(
-                    result @ Err(Error::Rejected(Problem { status: 401, .. })),
-                ) if call.is_submission => AttemptOutcome::Provisional(result),
-                outcome => outcome,
-            }
-        };
-        let execution =
-            (self.failover).execute_avoiding_gateways(call.profile, &call.avoided_gateways, send);
+        let started_at = Instant::now();
+        let failures = Mutex::new(Failures {
+            is_unsent: true,
+            ..Failures::default()
+        });
+        let execution = self.execute_within_limits(call, deadline, &failures);
         let result = timeout_at(deadline, execution).await;
-        let failures = lock_failures();
+        let failures = lock(&failures);
         match result {
             Ok(Err(error)) if failures.may_be_stored && call.is_publication => {
                 Err(Error::Timeout {
@@ -321,9 +361,117 @@ impl Gateways {
             Ok(result) => result,
             Err(_) => Err(Error::Timeout {
                 id: None,
-                cause: failures.describe_causes(),
+                cause: match (failures.is_unsent, &*lock(&self.last_failure)) {
+                    (false, _) => failures.describe_causes(),
+                    (true, Some((failed_at, cause))) if *failed_at >= started_at => {
+                        format!("{UNSENT_CAUSE}; one of them failed with {cause}")
+                    }
+                    (true, _) => UNSENT_CAUSE.to_owned(),
+                },
             }),
         }
+    }
+
+    async fn execute_within_limits(
+        &self,
+        call: &Call,
+        deadline: Instant,
+        failures: &Mutex<Failures>,
+    ) -> Result<Response, Error> {
+        let mut permit = match &call.group {
+            Some(group) => Some(self.limits.submissions.acquire_permit(group).await),
+            None => None,
+        };
+        let mut backoff = None;
+        loop {
+            // Others wait for the permit too, and the result can be polled without it.
+            let short_call = (permit.as_ref().is_some_and(|permit| permit.was_queued))
+                .then(|| Box::new(call.copy_without_wait()));
+            let sent_call = short_call.as_deref().unwrap_or(call);
+            let retry_after = match self.upload_call(sent_call, deadline, failures).await {
+                Ok(result) => return result,
+                Err(retry_after) => retry_after,
+            };
+            self.failover.report_throttling(retry_after);
+            let is_first = backoff.is_none();
+            let delay = backoff.get_or_insert_with(Backoff::default).take_delay();
+            let retry_at = compute_deadline(retry_after) + delay;
+            if is_first && let Some(group) = &call.group {
+                drop(permit);
+                permit = Some(
+                    self.limits
+                        .throttled_submissions
+                        .acquire_permit(group)
+                        .await,
+                );
+            }
+            sleep_until(retry_at).await;
+        }
+    }
+
+    /// A large body holds a permit until a socket has taken it.
+    async fn upload_call(
+        &self,
+        call: &Call,
+        deadline: Instant,
+        failures: &Mutex<Failures>,
+    ) -> AttemptsResult {
+        let owner = call.group.as_deref().unwrap_or(SHARED_OWNER);
+        let (permit, uploaded) = match is_large_body(call.body.len()) {
+            true => Some((
+                self.limits.uploads.acquire_permit(owner).await,
+                Arc::default(),
+            )),
+            false => None,
+        }
+        .unzip();
+        lock(failures).is_unsent = false;
+        let mut attempts = pin!(self.send_attempts(call, deadline, failures, uploaded.as_ref()));
+        if let Some(uploaded) = &uploaded {
+            tokio::select! {
+                result = &mut attempts => return result,
+                () = uploaded.notified() => drop(permit),
+            }
+        }
+        attempts.await
+    }
+
+    async fn send_attempts(
+        &self,
+        call: &Call,
+        deadline: Instant,
+        failures: &Mutex<Failures>,
+        uploaded: Option<&Arc<Notify>>,
+    ) -> AttemptsResult {
+        let send = |index, response_timeout| async move {
+            let credential = match self.fetch_credential(deadline).await {
+                Ok(credential) => credential,
+                Err(error) => {
+                    lock(failures).last_causes.insert(index, error.to_string());
+                    return AttemptOutcome::Unavailable(DEFAULT_RETRY_AFTER);
+                }
+            };
+            let result = (self.send(index, call, credential, response_timeout, uploaded)).await;
+            let mut failures = lock(failures);
+            failures.may_be_stored |= call.is_outcome_unknown(&result);
+            let outcome = self.classify_result(index, result, &mut failures);
+            if let Some(cause) = failures.last_causes.get(&index) {
+                *lock(&self.last_failure) = Some((Instant::now(), cause.clone()));
+            }
+            match outcome {
+                // An attempt in flight may have passed authentication.
+                AttemptOutcome::Final(
+                    result @ Err(Error::Rejected(Problem { status: 401, .. })),
+                ) if call.is_submission => AttemptOutcome::Provisional(Ok(result)),
+                AttemptOutcome::Throttled(retry_after) if call.group.is_some() => {
+                    AttemptOutcome::Provisional(Err(retry_after))
+                }
+                outcome => outcome.map_result(Ok),
+            }
+        };
+        (self.failover)
+            .execute_avoiding_gateways(call.profile, &call.avoided_gateways, send)
+            .await
     }
 
     async fn fetch_credential(&self, deadline: Instant) -> Result<HeaderMap, Error> {
@@ -423,6 +571,7 @@ impl Gateways {
         call: &Call,
         credential: HeaderMap,
         response_timeout: Duration,
+        uploaded: Option<&Arc<Notify>>,
     ) -> Result<Response, SendError> {
         let segments = call.path.iter().map(String::as_str);
         let mut url = join_path(&self.urls[gateway_index], iter::once("v1").chain(segments));
@@ -435,11 +584,21 @@ impl Gateways {
             .headers(call.headers.clone())
             .headers(credential)
             .body(call.body.clone());
+        if let Some(uploaded) = uploaded.cloned() {
+            // An attempt that fails to connect never reads the body, and so does not notify.
+            let body = Full::new(call.body.clone()).map_frame(move |frame| {
+                frame.map_data(|bytes| Bytes::from_owner(UploadedBody(bytes, uploaded.clone())))
+            });
+            request = (request.header(CONTENT_LENGTH, call.body.len())).body(Body::wrap(body));
+        }
         if call.is_submission {
             request = self.failover.attach_round_trips(request);
         }
+        let (other_bytes, _upload_guard) =
+            (uploaded.map(|_| self.limits.count_upload(call.body.len()))).unzip();
+        let upload_bytes = call.body.len() + other_bytes.unwrap_or(0);
         let upload_timeout =
-            (UPLOAD_TIMEOUT_PER_BYTE.mul_f64(call.body.len() as f64)).min(MAX_UPLOAD_TIMEOUT);
+            (UPLOAD_TIMEOUT_PER_BYTE.mul_f64(upload_bytes as f64)).min(MAX_UPLOAD_TIMEOUT);
         let response = apply_timeout(
             upload_timeout + call.wait + response_timeout,
             request.send(),
@@ -450,6 +609,7 @@ impl Gateways {
                 connections.report_timeout(&http);
             }
         })?;
+        connections.record_version(response.version());
         let response = Response {
             gateway_index,
             status: response.status().as_u16(),

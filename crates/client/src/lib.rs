@@ -4,7 +4,8 @@
 //! `Retry-After`. The signing calls return only signatures that verify under the group key. This
 //! crate depends on `protocol`, `formats` and `frost`, never on a role or the store.
 //!
-//! - `http` sends one call, and `failover` decides which gateway gets it.
+//! - `http` sends one call, `failover` decides which gateway gets it, and `call_limits` bounds the
+//!   calls in flight.
 //! - `signing`, `batch` and `pipeline` sign one statement, a batch and a sequence of any length.
 //! - `lookups`, `events`, `manifest`, `publishers`, `retention` and `history` have the other calls,
 //!   and `responses` the bodies that they return.
@@ -27,6 +28,8 @@
 //! ```
 
 mod batch;
+mod call_limiter;
+mod call_limits;
 mod connections;
 mod error;
 mod events;
@@ -65,9 +68,10 @@ pub use request::SignRequest;
 pub use responses::*;
 pub use retention::Retention;
 pub use signing::SignedRequest;
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
-/// Shares its connections between concurrent calls. Wrap it in an `Arc` to use it from several tasks.
+/// Shares its connections between any number of concurrent calls, and bounds those in flight by
+/// group. Wrap it in an `Arc` to use it from several tasks.
 pub struct Client {
     gateways: http::Gateways,
     lookup_timeout: Duration,
@@ -76,6 +80,8 @@ pub struct Client {
     /// The pinned keys, and the first key that a gateway reported for each other group.
     group_keys: Mutex<HashMap<Name, PublicKey>>,
     key_lookup_permits: Semaphore,
+    /// The time of the last signature of a batch, or else of the client's creation.
+    batch_signed_at: Mutex<Instant>,
 }
 
 impl Client {
@@ -86,6 +92,7 @@ impl Client {
             operator: options.operator_identity.zip(options.token),
             group_keys: Mutex::new(options.pinned_keys),
             key_lookup_permits: Semaphore::new(key_lookups::MAX_CONCURRENT_LOOKUPS),
+            batch_signed_at: Mutex::new(Instant::now()),
         })
     }
 }

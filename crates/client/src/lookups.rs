@@ -94,12 +94,19 @@ impl Client {
         group: &Name,
         deadline: Instant,
     ) -> Result<PublicKey, Error> {
-        if let Some(key) = self.lock_group_keys().get(group) {
-            return Ok(*key);
+        let get_known_key = || self.lock_group_keys().get(group).copied();
+        if let Some(key) = get_known_key() {
+            return Ok(key);
+        }
+        // The first response serves a whole burst. A call that gets no permit times out below.
+        let permit = self.gateways.limits.key_lookups.acquire_permit(group);
+        let _permit = tokio::time::timeout_at(deadline, permit).await;
+        if let Some(key) = get_known_key() {
+            return Ok(key);
         }
         let call = Call::new(Method::GET, &["groups", group, "public-key"])
             .add_query("format", Some("pem"));
-        let response = self.gateways.execute(&call, deadline).await?;
+        let response = Box::pin(self.gateways.execute(&call, deadline)).await?;
         let key = parse_public_key(&response.body)
             .map_err(|error| Error::InvalidResponse(error.to_string()))?;
         Ok(*self.lock_group_keys().entry(group.clone()).or_insert(key))

@@ -38,7 +38,7 @@ struct Window {
     stalled_groups: Mutex<BTreeSet<Name>>,
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder of the lock panics")
 }
 
@@ -94,6 +94,12 @@ impl Client {
                     Ok((entry?, results.next().expect("each request has a result")))
                 }))
             })
+    }
+
+    /// Returns how long this client's batches have got no signature. The results of
+    /// [`Client::sign_in_order`] do not show that, since they wait for earlier ones.
+    pub fn get_time_without_signature(&self) -> Duration {
+        lock(&self.batch_signed_at).elapsed()
     }
 
     /// The requests of stalled groups get calls of their own, since a call returns its other results

@@ -8,11 +8,12 @@ use frostproof_protocol::{PublicKey, RequestId, Signature};
 use reqwest::Method;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout_at},
 };
 
 use crate::{
-    Client, Error, RequestState, RequestStatus, SignRequest,
+    Client, Error, Name, RequestState, RequestStatus, SignRequest,
+    call_limits::SHARED_OWNER,
     http::{Call, MIN_POLL_INTERVAL, compute_deadline},
 };
 
@@ -75,12 +76,8 @@ impl Client {
         if let Some(result) = verify_result(request, group_key, status, None) {
             return result;
         }
-        let timeout = deadline.saturating_duration_since(Instant::now());
-        SignedRequest::verify(
-            request,
-            group_key,
-            self.wait_for_request(&id, timeout).await?,
-        )
+        let status = self.poll_until_finished(&id, Some(request.group.clone()), deadline);
+        SignedRequest::verify(request, group_key, Box::pin(status).await?)
     }
 
     /// Waits until the acknowledged request `id` is signed or refused. Its signature is unverified.
@@ -89,8 +86,35 @@ impl Client {
         id: &RequestId,
         timeout: Duration,
     ) -> Result<RequestStatus, Error> {
-        let permits = Semaphore::new(Semaphore::MAX_PERMITS);
-        self.wait_for_request_in_turns(id, timeout, &permits).await
+        (self.poll_until_finished(id, None, compute_deadline(timeout))).await
+    }
+
+    /// The requests of `group` poll in turns. The first response names a group that is not known.
+    async fn poll_until_finished(
+        &self,
+        id: &RequestId,
+        mut group: Option<Name>,
+        deadline: Instant,
+    ) -> Result<RequestStatus, Error> {
+        loop {
+            let owner = group.as_deref().unwrap_or(SHARED_OWNER);
+            let permit = timeout_at(deadline, self.gateways.limits.polls.acquire_permit(owner));
+            let permit = (permit.await.ok().filter(|_| Instant::now() < deadline))
+                .ok_or_else(|| Error::create_pending_timeout(*id))?;
+            let next_poll_at = Instant::now() + MIN_POLL_INTERVAL;
+            // Requests of other groups may wait for this permit.
+            let wait_deadline = match permit.was_queued && group.is_none() {
+                true => Instant::now(),
+                false => deadline,
+            };
+            let status = self.poll_request(id, wait_deadline, deadline).await?;
+            if status.state != RequestState::Pending {
+                return Ok(status);
+            }
+            drop(permit);
+            group = Some(status.group);
+            sleep_until(next_poll_at.min(deadline)).await;
+        }
     }
 
     /// As [`Client::wait_for_request`], for many requests. Each poll holds one of `permits`, and
@@ -140,11 +164,12 @@ fn create_submission(request: &SignRequest) -> Result<Call, Error> {
     // HTTP strips the white space around a header's value, which would yield another key.
     let key = &request.idempotency_key;
     if !key.is_ascii() || key.trim_ascii() != key {
-        return Ok(Call::create_single_item_batch(request));
+        return Ok(Call::create_single_item_batch(request).set_group(&request.group));
     }
     Call::new(Method::POST, &["groups", &request.group, "requests"])
         .set_body(&request.encode_single_body())
         .mark_submission()
+        .set_group(&request.group)
         .add_header("idempotency-key", &request.idempotency_key)
 }
 

@@ -1,4 +1,4 @@
-//! Trusting the certificates of `ca_file`.
+//! Trusting the certificates of `ca_file`, or else the system's.
 
 use std::{error::Error, fs, path::Path, sync::Arc};
 
@@ -22,7 +22,26 @@ struct FileVerifier {
     web_pki: Arc<WebPkiServerVerifier>,
 }
 
-pub(crate) fn load_tls_config(ca_file: &Path) -> Result<ClientConfig, Box<dyn Error>> {
+/// All connections share it, since reading the system's certificates takes tens of milliseconds.
+pub(crate) fn load_tls_config(ca_file: Option<&Path>) -> Result<ClientConfig, Box<dyn Error>> {
+    let provider = CryptoProvider::get_default().ok_or("no TLS provider is installed")?;
+    let verifier: Arc<dyn ServerCertVerifier> = match ca_file {
+        Some(path) => Arc::new(load_file_verifier(path, provider)?),
+        None => Arc::new(rustls_platform_verifier::Verifier::new(provider.clone())?),
+    };
+    let mut config = ClientConfig::builder_with_provider(provider.clone())
+        .with_safe_default_protocol_versions()?
+        .dangerous()
+        .with_custom_certificate_verifier(verifier)
+        .with_no_client_auth();
+    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+    Ok(config)
+}
+
+fn load_file_verifier(
+    ca_file: &Path,
+    provider: &Arc<CryptoProvider>,
+) -> Result<FileVerifier, Box<dyn Error>> {
     // Each of several concatenated files can start with a byte order mark, which hides its first line.
     let text = String::from_utf8_lossy(&fs::read(ca_file)?).replace('\u{feff}', "\n");
     let certificates: Vec<_> =
@@ -32,19 +51,12 @@ pub(crate) fn load_tls_config(ca_file: &Path) -> Result<ClientConfig, Box<dyn Er
     }
     let mut roots = RootCertStore::empty();
     (certificates.iter().cloned()).try_for_each(|certificate| roots.add(certificate))?;
-    let provider = CryptoProvider::get_default().ok_or("no TLS provider is installed")?;
     let web_pki =
         WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
-    let mut config = ClientConfig::builder_with_provider(provider.clone())
-        .with_safe_default_protocol_versions()?
-        .dangerous()
-        .with_custom_certificate_verifier(Arc::new(FileVerifier {
-            certificates,
-            web_pki,
-        }))
-        .with_no_client_auth();
-    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    Ok(config)
+    Ok(FileVerifier {
+        certificates,
+        web_pki,
+    })
 }
 
 /// Checks the validity period and the name of a certificate that is trusted itself.

@@ -1,6 +1,7 @@
 //! The retry and verification rules, against gateways that follow a script.
 
 use std::{
+    collections::HashMap,
     sync::{
         Arc, Mutex,
         atomic::{AtomicUsize, Ordering::SeqCst},
@@ -19,7 +20,11 @@ use frostproof_client::*;
 use frostproof_protocol::{get_public_key, sign_message, wire::HistoryQuery};
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
-use tokio::{net::TcpListener, sync::Notify, time::sleep};
+use tokio::{
+    net::TcpListener,
+    sync::{Notify, watch},
+    time::sleep,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const REQUEST_ID: RequestId = RequestId([7; 16]);
@@ -1106,36 +1111,16 @@ async fn known_issue_k42_history_query_is_not_repeated_at_another_gateway() {
     );
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue: the uploads of all blocks run at once")]
-async fn known_issue_k48_blocks_together_exceed_the_bound_on_concurrent_uploads() {
-    /// A batch's bound of 8 MiB, in base64.
-    const MAX_UPLOAD_BYTES: usize = 12 << 20;
-    let (sender, mut byte_counts) = tokio::sync::watch::channel(0);
-    let url = serve_router(Router::new().fallback(async move |body: Body| {
-        let body_bytes = to_bytes(body, usize::MAX).await.unwrap().len();
-        sender.send_modify(|byte_count| *byte_count += body_bytes);
-        std::future::pending::<()>().await
-    }))
-    .await;
-    let mut options = create_options(&[&url]);
-    options.response_timeout = TIMEOUT;
-    let requests = (0..32).map(|_| Ok::<_, ()>(create_request(&"a".repeat(512 << 10))));
-    let client = Arc::new(Client::new(options).unwrap());
-    tokio::select! {
-        _ = client.sign_in_order(stream::iter(requests), TIMEOUT / 4).count() => {}
-        result = byte_counts.wait_for(|byte_count| *byte_count > MAX_UPLOAD_BYTES) => {
-            result.unwrap();
-            panic!("known issue: the uploads of all blocks run at once")
-        }
-    }
+/// The calls that a gateway has received, apart from probes, and the connections that it has accepted.
+#[derive(Default)]
+struct Arrivals {
+    paths: Vec<String>,
+    connection_count: usize,
 }
 
-/// Starts an HTTPS gateway that answers no call, and allows `max_stream_count` on each connection.
-/// Returns its URL, its certificate in PEM, and the number of calls that it has received.
-async fn start_silent_http2_gateway(
-    max_stream_count: u32,
-) -> (String, String, tokio::sync::watch::Receiver<u32>) {
+/// Returns a client of an HTTPS gateway that allows 100 streams on each connection. It answers the first
+/// call, which the client has already made, and no other. It reads no body.
+async fn connect_to_silent_http2_gateway() -> (Arc<Client>, watch::Receiver<Arrivals>) {
     let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     #[expect(deprecated, reason = "ring is the provider of this workspace")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
@@ -1150,16 +1135,21 @@ async fn start_silent_http2_gateway(
     let acceptor = tokio_rustls::TlsAcceptor::from(Arc::new(config));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("https://{}", listener.local_addr().unwrap());
-    let (sender, call_counts) = tokio::sync::watch::channel(0);
+    let (sender, arrivals) = watch::channel(Arrivals::default());
     let serve_connection = async move |stream| {
-        let mut connection = (h2::server::Builder::new().max_concurrent_streams(max_stream_count))
+        sender.send_modify(|arrivals| arrivals.connection_count += 1);
+        let mut connection = (h2::server::Builder::new().max_concurrent_streams(100))
             .handshake::<_, Bytes>(acceptor.accept(stream).await.ok()?)
             .await
             .ok()?;
         let mut calls = Vec::new();
-        while let Some(Ok(call)) = connection.accept().await {
-            sender.send_modify(|count| *count += u32::from(call.0.uri().path() != "/readyz"));
-            calls.push(call);
+        while let Some(Ok((request, mut responder))) = connection.accept().await {
+            if request.uri().path() == "/v1/status" {
+                responder.send_response(Response::new(()), true).unwrap();
+                continue;
+            }
+            sender.send_modify(|arrivals| arrivals.paths.push(request.uri().path().to_owned()));
+            calls.push((request, responder));
         }
         Some(())
     };
@@ -1169,29 +1159,127 @@ async fn start_silent_http2_gateway(
             tokio::spawn(async move { serve_connection(stream).await });
         }
     });
-    (url, certified.cert.pem(), call_counts)
-}
-
-/// A real gateway allows 4,096 streams.
-#[tokio::test]
-#[should_panic(expected = "known issue: a call waits for a stream")]
-async fn known_issue_k46_call_waits_while_pending_calls_hold_all_http2_streams() {
-    const MAX_STREAM_COUNT: u32 = 4;
-    start_virtual_clock();
-    let (url, certificate, mut call_counts) = start_silent_http2_gateway(MAX_STREAM_COUNT).await;
     let ca_file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&ca_file, certificate).unwrap();
+    std::fs::write(&ca_file, certified.cert.pem()).unwrap();
     let mut options = create_options(&[&url]);
     (options.ca_file, options.response_timeout) = (Some(ca_file.path().into()), TIMEOUT);
-    let client = Arc::new(Client::new(options).unwrap());
-    for expected_count in 1..=MAX_STREAM_COUNT + 1 {
+    options.lookup_timeout = TIMEOUT;
+    let client = Client::new(options).unwrap();
+    let result = client.get_status().await;
+    assert!(matches!(result, Err(Error::InvalidResponse(_))));
+    (client.into(), arrivals)
+}
+
+/// Submits a request to `group-1` after the gateway has received `call_count` other calls. Returns how
+/// many it has received before that request.
+async fn count_calls_before_another_group(
+    client: Arc<Client>,
+    arrivals: &mut watch::Receiver<Arrivals>,
+    call_count: usize,
+    payload: &str,
+) -> usize {
+    let mut request = create_request(payload);
+    request.group = "group-1".parse().unwrap();
+    let count_calls = async {
+        (arrivals.wait_for(|arrivals| arrivals.paths.len() >= call_count))
+            .await
+            .unwrap();
+        tokio::spawn(async move { client.submit(&request, TIMEOUT).await });
+        let has_request =
+            |arrivals: &Arrivals| (arrivals.paths.iter()).any(|path| path.contains("group-1"));
+        arrivals.wait_for(has_request).await.unwrap().paths.len() - 1
+    };
+    (tokio::time::timeout(TIMEOUT / 4, count_calls).await).expect("a call waits for a stream")
+}
+
+#[tokio::test]
+async fn blocks_wait_for_the_uplink_and_delay_no_upload_of_another_group() {
+    let (client, mut arrivals) = connect_to_silent_http2_gateway().await;
+    let requests = (0..32).map(|_| Ok::<_, ()>(create_request(&"a".repeat(512 << 10))));
+    let results = client
+        .clone()
+        .sign_in_order(stream::iter(requests), TIMEOUT);
+    let payload = "a".repeat(20 << 10);
+    tokio::select! {
+        _ = results.count() => panic!("the gateway answers no call"),
+        count = count_calls_before_another_group(client, &mut arrivals, 4, &payload) => {
+            assert_eq!(count, 4);
+        }
+    }
+}
+
+#[tokio::test]
+async fn pending_calls_of_one_group_are_bounded_and_leave_streams_to_another() {
+    const MAX_GROUP_CALL_COUNT: usize = 2048;
+    let (client, mut arrivals) = connect_to_silent_http2_gateway().await;
+    for _ in 0..2 * MAX_GROUP_CALL_COUNT {
         let client = client.clone();
         tokio::spawn(async move { client.sign(&create_request("a"), TIMEOUT).await });
-        let arrival = call_counts.wait_for(|count| *count >= expected_count);
-        let has_arrived = tokio::time::timeout(Duration::from_secs(1), arrival)
-            .await
-            .is_ok();
-        assert!(has_arrived || expected_count > MAX_STREAM_COUNT);
-        assert!(has_arrived, "known issue: a call waits for a stream");
     }
+    let count = count_calls_before_another_group(client, &mut arrivals, MAX_GROUP_CALL_COUNT, "a");
+    assert_eq!(count.await, MAX_GROUP_CALL_COUNT);
+    assert_eq!(
+        arrivals.borrow().connection_count,
+        MAX_GROUP_CALL_COUNT.div_ceil(99)
+    );
+}
+
+/// The gateway rejects each first attempt at once, and holds each repetition.
+#[tokio::test]
+async fn throttled_calls_are_repeated_in_bounded_numbers_and_delay_no_other_group() {
+    const MAX_GROUP_RETRY_COUNT: usize = 512;
+    frostproof_node::raise_open_file_limit().unwrap();
+    let (sender, mut attempt_counts) = watch::channel(HashMap::<_, usize>::new());
+    let url = serve_router(
+        Router::new().fallback(async move |headers: HeaderMap, _: Bytes| {
+            let key = headers["idempotency-key"].to_str().unwrap().to_owned();
+            sender.send_modify(|counts| *counts.entry(key.clone()).or_default() += 1);
+            if sender.borrow()[&key] > 1 {
+                std::future::pending::<()>().await;
+            }
+            create_response(create_problem_body(429))
+        }),
+    )
+    .await;
+    let mut options = create_options(&[&url]);
+    options.response_timeout = TIMEOUT;
+    let client = Arc::new(Client::new(options).unwrap());
+    let groups = std::iter::repeat_n("group-0", MAX_GROUP_RETRY_COUNT + 50).chain(["group-1"]);
+    for (index, group) in groups.enumerate() {
+        let (client, mut request) = (client.clone(), create_request("a"));
+        (request.group, request.idempotency_key) = (group.parse().unwrap(), index.to_string());
+        tokio::spawn(async move { client.submit(&request, TIMEOUT).await });
+        (attempt_counts.wait_for(|counts| counts.len() > index).await).unwrap();
+    }
+    let last_key = (MAX_GROUP_RETRY_COUNT + 50).to_string();
+    let count_retries = |counts: &HashMap<_, usize>| counts.values().sum::<usize>() - counts.len();
+    let counts = attempt_counts
+        .wait_for(|counts| counts[&last_key] > 1 && count_retries(counts) > MAX_GROUP_RETRY_COUNT);
+    assert_eq!(
+        count_retries(&counts.await.unwrap()),
+        MAX_GROUP_RETRY_COUNT + 1
+    );
+}
+
+#[tokio::test]
+async fn signature_counts_while_its_result_waits_for_an_earlier_request() {
+    start_virtual_clock();
+    let (url, _) = start_gateway(|call, _| {
+        let body = match call.body["requests"][0]["payload"] == STANDARD.encode("a") {
+            true => create_signed_body(b"a"),
+            false => create_pending_body(),
+        };
+        create_response(json!({"status": 200, "results": [body]}))
+    })
+    .await;
+    let (client, timeout) = (Arc::new(create_client(&[&url])), Duration::from_secs(1));
+    let later_request = stream::once(async {
+        sleep(timeout / 2).await;
+        create_request("a")
+    });
+    let requests = stream::iter([create_request("stalled")]).chain(later_request);
+    let results = (client.clone()).sign_in_order(requests.map(Ok::<_, ()>), timeout);
+    let (_, result) = std::pin::pin!(results).next().await.unwrap().unwrap();
+    assert!(matches!(result, Err(Error::Timeout { .. })));
+    assert!(client.get_time_without_signature() < timeout);
 }

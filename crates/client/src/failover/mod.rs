@@ -80,6 +80,38 @@ pub enum AttemptOutcome<T> {
     TimedOut,
 }
 
+impl<T> AttemptOutcome<T> {
+    pub(crate) fn map_result<U>(self, map: impl FnOnce(T) -> U) -> AttemptOutcome<U> {
+        match self {
+            Self::Final(result) => AttemptOutcome::Final(map(result)),
+            Self::Provisional(result) => AttemptOutcome::Provisional(map(result)),
+            Self::Rejected => AttemptOutcome::Rejected,
+            Self::Throttled(retry_after) => AttemptOutcome::Throttled(retry_after),
+            Self::Unavailable(retry_after) => AttemptOutcome::Unavailable(retry_after),
+            Self::TimedOut => AttemptOutcome::TimedOut,
+        }
+    }
+}
+
+/// The delays between the retries of one call.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Backoff(Duration);
+
+impl Default for Backoff {
+    fn default() -> Self {
+        Self(MIN_BACKOFF)
+    }
+}
+
+impl Backoff {
+    pub fn take_delay(&mut self) -> Duration {
+        // The jitter spreads the retries of clients that one event interrupted together.
+        let delay = self.0.mul_f64(rand::random_range(0.5..1.0));
+        self.0 = (self.0 * 2).min(MAX_BACKOFF);
+        delay
+    }
+}
+
 type Probe = dyn Fn(usize) -> BoxFuture<'static, ProbeOutcome> + Send + Sync;
 
 /// Shared by all calls of a client. It runs no task while no call does, except for probes in flight.
@@ -99,16 +131,14 @@ struct Slot {
     retry_at: Instant,
     /// The time of the call's first failure here, until the next attempt here starts.
     first_failure_at: Option<Instant>,
-    backoff: Duration,
+    backoff: Backoff,
     response_timeout: Duration,
     rejection_count: usize,
 }
 
 impl Slot {
     fn delay_retry(&mut self, earliest: Instant) {
-        // The jitter spreads the retries of clients that one event interrupted together.
-        self.retry_at = earliest + self.backoff.mul_f64(rand::random_range(0.5..1.0));
-        self.backoff = (self.backoff * 2).min(MAX_BACKOFF);
+        self.retry_at = earliest + self.backoff.take_delay();
     }
 }
 
@@ -186,7 +216,7 @@ impl Failover {
             sent_at: None,
             retry_at: started_at,
             first_failure_at: None,
-            backoff: MIN_BACKOFF,
+            backoff: Backoff::default(),
             response_timeout: self.response_timeout,
             rejection_count: 0,
         };
@@ -441,7 +471,7 @@ impl Execution<'_> {
             }
             AttemptOutcome::Unavailable(retry_after) => {
                 // A later time is that of a 429 to another attempt.
-                let is_first = slot.backoff == MIN_BACKOFF && slot.retry_at <= now;
+                let is_first = slot.backoff == Backoff::default() && slot.retry_at <= now;
                 slot.first_failure_at =
                     (is_first && self.failover.gateway_count > 1).then_some(now);
                 slot.delay_retry(slot.retry_at.max(now + retry_after.min(MAX_TIMEOUT)));

@@ -94,7 +94,7 @@ pub async fn sign_list(
         is_complete.set(line.is_none());
         Poll::Ready(line)
     });
-    let results = client.sign_in_order(lines, timeout);
+    let results = client.clone().sign_in_order(lines, timeout);
     let mut results = pin!(results.ready_chunks(MAX_QUEUED_LINE_COUNT));
     let (mut progress_timer, mut output) = (interval(PROGRESS_INTERVAL), Vec::new());
     loop {
@@ -102,8 +102,9 @@ pub async fn sign_list(
             results = results.next() => {
                 let Some(results) = results else { break };
                 output.clear();
+                let time_without_signature = client.get_time_without_signature();
                 for result in results {
-                    report.encode_result(result, &mut output);
+                    report.encode_result(result, time_without_signature, &mut output);
                 }
                 io::stdout().write_all(&output).context(
                     "cannot write to standard output; the same command gets the signatures again",

@@ -46,7 +46,6 @@ pub struct Report {
     pub stop_cause: Option<String>,
     timeout: Duration,
     started_at: Instant,
-    signed_at: Instant,
     diagnostic_count: u64,
 }
 
@@ -59,17 +58,22 @@ impl Report {
             stop_cause: None,
             timeout,
             started_at: Instant::now(),
-            signed_at: Instant::now(),
             diagnostic_count: 0,
         }
     }
 
-    /// Appends the line's JSON to `output`.
-    pub fn encode_result(&mut self, result: LineResult, output: &mut Vec<u8>) {
+    /// Appends the line's JSON to `output`. `time_without_signature` also covers later lines, whose
+    /// results wait for this one.
+    pub fn encode_result(
+        &mut self,
+        result: LineResult,
+        time_without_signature: Duration,
+        output: &mut Vec<u8>,
+    ) {
         let (line, result) = match result {
             Ok((ValidLine(line, request), Ok(signed))) => (line, Ok((request.statement, signed))),
             Ok((ValidLine(line, _), Err(error))) => {
-                self.check_error(&line, &error);
+                self.check_error(&line, &error, time_without_signature);
                 (line, Err(error.into()))
             }
             Err(InvalidLine(line, error)) => (line, Err(error)),
@@ -86,7 +90,6 @@ impl Report {
         };
         match result {
             Ok((statement, signed)) => {
-                self.signed_at = Instant::now();
                 entry.request_id = Some(signed.id);
                 entry.envelope = Some(build_envelope(&statement, &signed));
             }
@@ -97,13 +100,13 @@ impl Report {
         output.push(b'\n');
     }
 
-    fn check_error(&mut self, line: &Line, error: &Error) {
+    fn check_error(&mut self, line: &Line, error: &Error, time_without_signature: Duration) {
         let stop_cause = match error {
             // `Configuration` is also a CI provider's refusal to renew the ID token.
             Error::Rejected(Problem { status: 401, .. })
             | Error::Certificate(_)
             | Error::Configuration(_) => Some(error.to_string()),
-            Error::Timeout { .. } => (self.signed_at.elapsed() >= self.timeout)
+            Error::Timeout { .. } => (time_without_signature >= self.timeout)
                 .then(|| format!("no line was signed for {} s", self.timeout.as_secs())),
             _ => return,
         };
@@ -144,43 +147,25 @@ fn build_envelope(statement: &Statement, signed: &SignedRequest) -> DsseEnvelope
 
 #[cfg(test)]
 mod tests {
-    use frostproof_client::SignRequest;
-    use frostproof_protocol::{PublicKey, Signature};
-
     use super::*;
 
-    /// The second line's result has waited behind the first one's for the whole timeout.
+    /// The results of the signed lines wait behind the line that times out.
     #[test]
-    #[should_panic(expected = "known issue: one stalled line stops the run")]
-    fn known_issue_k49_timeout_of_one_line_stops_the_run_although_the_next_is_signed() {
-        let mut report = Report::new(Progress::new(None), Duration::ZERO);
-        let timeout = Error::Timeout {
+    fn timeout_of_one_line_stops_the_run_only_if_no_later_line_was_signed_meanwhile() {
+        let timeout = Duration::from_nanos(1);
+        let error = Error::Timeout {
             id: None,
             cause: "the group lacks members".to_owned(),
         };
-        let signed = SignedRequest {
-            id: RequestId([0; 16]),
-            group_key: PublicKey([0; 32]),
-            signature: Signature([0; 64]),
-            attempt_count: 1,
+        let line = Line {
+            number: 1,
+            size_bytes: 1,
+            fields: Fields::default(),
         };
-        for (number, result) in [(1, Err(timeout)), (2, Ok(signed))] {
-            let line = Line {
-                number,
-                size_bytes: 1,
-                fields: Fields::default(),
-            };
-            let statement = Statement::Dsse {
-                payload_type: "text/plain".to_owned(),
-                payload: Default::default(),
-            };
-            let request = SignRequest::new(format!("group-{number}").parse().unwrap(), statement);
-            report.encode_result(Ok((ValidLine(line, request), result)), &mut Vec::new());
+        for (time_without_signature, is_stopped) in [(Duration::ZERO, false), (timeout, true)] {
+            let mut report = Report::new(Progress::new(None), timeout);
+            report.check_error(&line, &error, time_without_signature);
+            assert_eq!(report.stop_cause.is_some(), is_stopped);
         }
-        assert_eq!(report.counts[&FileState::Signed], 1);
-        assert_eq!(
-            report.stop_cause, None,
-            "known issue: one stalled line stops the run"
-        );
     }
 }
