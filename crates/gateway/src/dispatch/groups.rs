@@ -14,7 +14,7 @@ use frostproof_protocol::{Group, Manifest, Name, Priority, RequestId, wire::Traf
 use frostproof_store::Request;
 
 use super::{
-    MIN_MARGIN,
+    MIN_MARGIN, TURN_SIZE,
     coordinators::{CoordinatorIndex, Coordinators, Load},
     queues::ByClass,
     release_detector::ReleaseDetector,
