@@ -79,6 +79,8 @@ pub(super) struct ClusterMonitor {
     placement: Placement,
     pub placement_report: PlacementReport,
     last_tick_at: Duration,
+    /// The first tick after this process was last paused.
+    resumed_at: Duration,
     last_led_at: Option<Duration>,
     /// When this replica's current leadership began.
     elected_at: Option<Duration>,
@@ -117,6 +119,7 @@ impl ClusterMonitor {
                 ..PlacementReport::default()
             },
             last_tick_at: Duration::ZERO,
+            resumed_at: Duration::ZERO,
             last_led_at: None,
             elected_at: None,
             claim_ends_at: Duration::ZERO,
@@ -203,6 +206,9 @@ impl ClusterMonitor {
     fn update_placement(&mut self, now: Duration, local: &LocalState) {
         let was_paused = now > self.last_tick_at + *self.timeout_range.end();
         self.last_tick_at = now;
+        if was_paused {
+            self.resumed_at = now;
+        }
         let report = &mut self.placement_report;
         let can_lead = self.delay.is_some() && self.state.is_some_and(|state| state.can_lead);
         let distance = (report.signing_delay_us.filter(|_| can_lead && !was_paused))
@@ -637,6 +643,18 @@ impl ClusterMonitor {
 
     pub fn is_catching_up(&self, now: Duration) -> bool {
         now < self.catch_up_horizon + self.storage.get_apply_lag(now)
+            || self.is_leader_heartbeat_stale()
+    }
+
+    /// Heartbeats wait in the socket during a pause, even if their sender has died since. An echo is
+    /// by this replica's clock, and never later than the sending of its heartbeat.
+    fn is_leader_heartbeat_stale(&self) -> bool {
+        let find_echo_us = |state: ReplicaState| {
+            let leader = self.peers.get(&(state.vote.ballot.node_id as usize))?;
+            leader.get_heartbeat()?.echo_us
+        };
+        (self.state.and_then(find_echo_us))
+            .is_some_and(|echo_us| u128::from(echo_us) < self.resumed_at.as_micros())
     }
 
     /// Returns whether every replica is farther than `round_trip` from its quorum.

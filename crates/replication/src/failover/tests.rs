@@ -33,6 +33,7 @@ struct Leader {
     /// As the peers report it.
     committed_end_index: u64,
     round_trip: Duration,
+    peer_indexes: [usize; 2],
     follower_delays_us: [u64; 2],
 }
 
@@ -45,6 +46,7 @@ impl Leader {
             storage: StorageSample::default(),
             committed_end_index: 0,
             round_trip: Duration::ZERO,
+            peer_indexes: [1, 2],
             follower_delays_us: [0; 2],
         };
         assert_eq!(leader.run_for(SECOND * 12), None);
@@ -71,10 +73,10 @@ impl Leader {
             voter_sets: &[BTreeSet::from([0, 1, 2])],
             storage: self.storage,
         };
-        let links = [1, 2].map(|index| (index, true));
+        let links = self.peer_indexes.map(|index| (index, true));
         self.monitor.handle_tick(self.now, &local, &links);
         let action = self.monitor.poll_action(self.now, &local);
-        for peer_index in [1, 2].repeat(heartbeat_count) {
+        for position in [0, 1].repeat(heartbeat_count) {
             let heartbeat = Heartbeat {
                 sent_at_us: 0,
                 echo_us: Some((self.now - self.round_trip).as_micros() as u64),
@@ -85,7 +87,7 @@ impl Leader {
                     committed_end_index: self.committed_end_index,
                     has_leader: true,
                     can_lead: true,
-                    delay_us: Some(self.follower_delays_us[peer_index - 1]),
+                    delay_us: Some(self.follower_delays_us[position]),
                     is_slow: false,
                     has_just_returned: false,
                 },
@@ -97,7 +99,7 @@ impl Leader {
                 }),
             };
             self.monitor
-                .handle_heartbeat(self.now, peer_index, heartbeat);
+                .handle_heartbeat(self.now, self.peer_indexes[position], heartbeat);
         }
         action
     }
@@ -187,6 +189,22 @@ fn replica_catches_up_after_an_outage_but_not_after_a_short_stall() {
         replica.run_for(SECOND / 20);
         assert!(!replica.monitor.is_catching_up(replica.now));
     }
+}
+
+#[test]
+fn follower_catches_up_after_a_pause_until_a_heartbeat_is_newer_than_that() {
+    let mut replica = Leader::start();
+    // The leader of `VOTE` is then a peer.
+    replica.monitor.node_index = 2;
+    (replica.is_elected, replica.peer_indexes) = (false, [0, 1]);
+    replica.run_for(SECOND);
+    assert!(replica.monitor.has_leader() && !replica.monitor.is_catching_up(replica.now));
+
+    replica.now += SECOND * 10;
+    replica.run_with_round_trip(9000, SECOND / 5);
+    assert!(replica.monitor.has_leader() && replica.monitor.is_catching_up(replica.now));
+    replica.run_with_round_trip(0, HEARTBEAT_INTERVAL);
+    assert!(!replica.monitor.is_catching_up(replica.now));
 }
 
 #[test]
