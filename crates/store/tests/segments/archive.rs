@@ -192,9 +192,14 @@ fn restored_cluster_equals_the_original_and_deletes_only_its_own_objects() {
     (0..3).for_each(|_| add_segment(&mut workload));
     workload.catch_up(&mut restored, 10, INCARNATION + 1);
     assert_eq!(run_maintenance(&restored).archived_count, 6);
+    let mut reconciler = (SegmentMaintenance::new(&restored).create_reconciler()).unwrap();
+    let listed_at = std::time::Instant::now();
+    reconciler.run_pass(listed_at).unwrap();
     workload.delete_all_requests();
     workload.catch_up(&mut restored, 10, INCARNATION + 1);
-    reconciliation::reconcile_store(&restored);
+    run_maintenance(&restored);
+    // No listing is due, so only the maintenance pass can have named the objects to delete.
+    reconciler.run_pass(listed_at).unwrap();
     assert_eq!(list_objects(&objects), original_paths);
 }
 
