@@ -19,10 +19,12 @@
 - The backup predated the growth from one gateway to three. The fix waited only if a *peer* had a key of the source, on the wrong guess that any other key is the operator's own choice. But the growth rewrites the `manifest` file. Now the restoring gateway's own key counts too.
 - The edition had no active group, and `check_edition_reports` took "no group lacks members" for a report. Now it needs a coordinator then.
 
-Waiting after every restore with peers would be complete, and was rejected: a manifest may list any gateways, and no witness dials a cluster of new keys until it has that manifest. Such a restore would no longer open by itself. The command cannot tell it from one whose keys were all replaced after the backup, so that case stays open as K60.
+**So was the second (K60).** It exempted a manifest with only new keys, since no witness dials such a cluster until it has that manifest. But the command cannot tell it from one whose keys were all replaced after the backup. Now every restore with peers waits.
+The exemption gained little: such a cluster signs nothing until a coordinator has its manifest, and that ends the wait.
+Exempting only a manifest whose serial directly follows the backup's looked sound, since one publication cannot replace all voters. It fails for a second restore from the same backup and manifest, after a key of the first was stolen.
 
-**What remains.** K60. If each witness that reports has missed the later edition too, nothing that the gateway can reach knows of it. The first witness that does know stops the cluster.
+**What remains.** If each witness that reports has missed the later edition too, nothing that the gateway can reach knows of it. The first witness that does know stops the cluster.
 
-**Cost.** A restored cluster with several gateways and any old key, and without any coordinator or signer, needs `skip-witnesses` once. One with a single gateway or only new keys is unaffected.
+**Cost.** A restored cluster with several gateways that no coordinator or signer reaches needs `skip-witnesses` once. One with a single gateway is unaffected.
 
-**Tests.** `restored_gateway_admits_no_former_peer_until_a_witness_has_reported` and `restored_gateway_needs_a_coordinator_or_a_threshold_of_members`. For the second fix, `restore_awaits_a_witness_for_peers_that_were_added_after_the_backup` and `restored_gateway_without_a_group_needs_a_coordinator`, which failed without it, and `known_issue_k60_*`.
+**Tests.** `restored_gateway_admits_no_former_peer_until_a_witness_has_reported` and `restored_gateway_needs_a_coordinator_or_a_threshold_of_members`. For the second fix, `restore_awaits_a_witness_for_peers_that_were_added_after_the_backup` and `restored_gateway_without_a_group_needs_a_coordinator`, which failed without it, and for the third `restore_awaits_a_witness_if_all_keys_were_replaced_after_the_backup`.

@@ -202,7 +202,7 @@ impl GateRecord {
         self.fork_record.as_ref()
     }
 
-    /// Returns whether a restore has kept other replicas of its source, and no witness has reported since.
+    /// Returns whether a restore has listed other replicas, and no witness has reported since.
     /// A later edition than the restore knew may list their keys as stolen.
     pub fn has_unconfirmed_peers(&self) -> bool {
         self.has_unconfirmed_peers.load(Ordering::Relaxed)

@@ -114,13 +114,8 @@ pub async fn restore(
     let gate = GateRecord::reset(&config.data_dir)?;
     let own_key = config.peers[config.node_index].public_key;
     gate.set_disk_key(own_key)?;
-    // One key of the source, even `own_key`, makes this its successor, whose other keys may have joined
-    // after the backup and been stolen since. No witness need know a cluster that has only new keys.
-    let is_of_source = |key| {
-        (membership.as_ref())
-            .is_none_or(|(_, source)| !source.has_keys() || source.find_node_id(key).is_some())
-    };
-    if config.peers.len() > 1 && (config.peers.iter()).any(|peer| is_of_source(&peer.public_key)) {
+    // Even keys that the source lacks may have joined after the backup, and been stolen since.
+    if config.peers.len() > 1 {
         gate.set_unconfirmed_peers(true)?;
     }
     Ok(log.write_records_blocking(&[

@@ -37,10 +37,6 @@ async fn restore_without_peers_awaits_no_witness() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: new keys need no witness")]
-async fn known_issue_k60_restore_awaits_a_witness_if_all_keys_were_replaced_after_the_backup() {
-    assert!(
-        has_unconfirmed_peers_after_restore(1..3).await,
-        "known issue: new keys need no witness"
-    );
+async fn restore_awaits_a_witness_if_all_keys_were_replaced_after_the_backup() {
+    assert!(has_unconfirmed_peers_after_restore(1..3).await);
 }
