@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use crate::Error;
 use crate::applier::Raft;
 use crate::config::{ReplicaConfig, ReplicaSettings};
+use crate::entry_digest::store_digests;
 use crate::error::CallError;
 use crate::storage::Storage;
 use crate::types::{LogId, get_next_index};
@@ -25,6 +26,7 @@ pub(crate) async fn compact_log(
     storage: &Storage,
     raft: &OnceLock<Raft>,
 ) -> Error {
+    let mut next_digest_index = 0;
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         if let Err(error) = storage.log.maintain_segments().await {
@@ -34,13 +36,18 @@ pub(crate) async fn compact_log(
             ));
         }
         if let Some(raft) = raft.get() {
-            request_purge(&config.settings, storage, raft).await;
+            request_purge(&config.settings, storage, raft, &mut next_digest_index).await;
         }
     }
 }
 
 /// Takes the next step towards a purge: first an fsync of the applied state, then the purge.
-async fn request_purge(settings: &ReplicaSettings, storage: &Storage, raft: &Raft) {
+async fn request_purge(
+    settings: &ReplicaSettings,
+    storage: &Storage,
+    raft: &Raft,
+    next_digest_index: &mut u64,
+) {
     let (applied_end, persisted_end, replicated_end) = {
         let metrics = raft.metrics();
         let metrics = metrics.borrow_watched();
@@ -81,6 +88,10 @@ async fn request_purge(settings: &ReplicaSettings, storage: &Storage, raft: &Raf
         let _ = raft.trigger().snapshot().await;
     }
     if let Some(last_index) = purge_end.min(persisted_end).checked_sub(1) {
+        // A full disk needs the purge.
+        if let Err(error) = store_digests(storage, next_digest_index, last_index + 1).await {
+            tracing::error!(%error, "cannot store the digests of the purged entries");
+        }
         let _ = raft.trigger().purge_log(last_index).await;
         (storage.purge_end_index).fetch_max(last_index + 1, Ordering::Relaxed);
     }

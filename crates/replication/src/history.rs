@@ -167,6 +167,11 @@ impl History {
         Some(LogId { ballot, index })
     }
 
+    /// Returns `None` for an entry without a term id.
+    pub(crate) fn find_entry_term_id(&self, index: u64) -> Option<u128> {
+        Some(self.find_span(index)?.term_id)
+    }
+
     /// Returns whether neither is a prefix of the other. Both must be committed.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         let end_index = self.end_index.min(other.end_index);

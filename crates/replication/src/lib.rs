@@ -49,6 +49,7 @@ mod periodic_probes;
 mod probe;
 mod proposal_queue;
 mod proposals;
+mod purged_digests;
 mod raft_network;
 mod read_barrier;
 mod relay;

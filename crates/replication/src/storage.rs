@@ -22,6 +22,7 @@ use crate::log::{LogStore, Record};
 use crate::log_pins::LogPins;
 use crate::membership::{Membership, PublicKey};
 use crate::open_snapshots::OpenSnapshots;
+use crate::purged_digests::PurgedDigests;
 use crate::snapshot_space::SnapshotSpace;
 use crate::types::{
     Ballot, ClusterIdentity, CommandBatch, Entry, LogId, Payload, Vote, get_next_index,
@@ -153,6 +154,7 @@ pub(crate) struct Storage {
     /// Raft has been asked to purge the entries below this index.
     pub purge_end_index: AtomicU64,
     pub log_pins: LogPins,
+    pub purged_digests: Arc<PurgedDigests>,
     pub open_snapshots: OpenSnapshots,
     pub max_log_bytes: u64,
     directory: PathBuf,
@@ -210,6 +212,7 @@ impl Storage {
             gate,
             purge_end_index: AtomicU64::default(),
             log_pins: LogPins::default(),
+            purged_digests: Arc::new(PurgedDigests::new(&config.data_dir)),
             open_snapshots: OpenSnapshots::default(),
             max_log_bytes: config.settings.max_log_bytes,
             directory: config.data_dir.clone(),

@@ -427,23 +427,37 @@ async fn log_without_gate_records_is_complete_only_after_its_recovery() {
     assert!(has_damaged_log(&cluster) && is_complete(&cluster, 1));
 }
 
-/// Without that digest, a gateway cannot tell a witness's checkpoint from one of entries that were rolled back.
+/// Without those digests, a gateway cannot tell a witness's checkpoint from one of entries that were rolled back.
 #[tokio::test]
-#[should_panic(expected = "known issue: a purged entry has no digest")]
-async fn known_issue_k34_compaction_removes_the_digest_that_would_show_a_rollback() {
-    let cluster = Cluster::launch(1).await;
-    cluster.commit_commands(0, 20, 100).await;
-    let (history, index) = cluster.get_replica(0).get_history().unwrap();
+async fn digest_of_each_entry_outlasts_compaction_and_a_restart() {
+    let mut cluster = Cluster::launch(1).await;
+    let mut expected = Vec::new();
+    // The retained log is longer than a digest's entries, and is purged several times.
+    for _ in 0..3 {
+        let first_segment = cluster.list_segments(0)[0].clone();
+        for _ in 0..60 {
+            cluster.commit_commands(0, 1, 5000).await;
+            let (history, index) = cluster.get_replica(0).get_history().unwrap();
+            let digests = cluster.get_replica(0).get_entry_digests();
+            // The first commands may precede the term's id.
+            if history.get_last_position().is_some() {
+                expected.push((index, digests.find_digest(&history, index).unwrap()));
+            }
+        }
+        wait_until("compaction", || !first_segment.exists()).await;
+    }
+    cluster.crash_all().await;
+    cluster.start_all().await;
+    let (history, _) = cluster.get_replica(0).get_history().unwrap();
     let digests = cluster.get_replica(0).get_entry_digests();
-    let expected = digests.find_digest(&history, index).unwrap();
-    let first_segment = cluster.list_segments(0)[0].clone();
-    cluster.commit_commands(0, 60, 50_000).await;
-    wait_until("compaction", || !first_segment.exists()).await;
-    assert_eq!(
-        digests.find_digest(&history, index),
-        Some(expected),
-        "known issue: a purged entry has no digest"
-    );
+    assert!(!expected.is_empty());
+    for (index, digest) in expected {
+        assert_eq!(
+            digests.find_digest(&history, index),
+            Some(digest),
+            "{index}"
+        );
+    }
 }
 
 /// The log has no class for the small commands that would free space.
