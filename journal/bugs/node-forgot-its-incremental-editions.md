@@ -26,6 +26,14 @@ A signer or coordinator that could not save an edition did the same at its next 
 
 **What remains.** A directory that is lost or rolled back as a whole, or that takes no write at all, has no record of the later serial. A copy that was damaged before this release first ran still stops the start, and so does the loss of a whole edition, whose JSON record refuses an earlier file.
 
+The first of these is K74. Such a node cannot be told from one that was offline during the publication, which must also start and sign. No option closes it:
+
+| option | verdict |
+| --- | --- |
+| A second copy of the serial beside the key | The systemd unit can write only the state directory, and a machine's snapshot takes both back. |
+| Dial no coordinator until a gateway has named its edition | A stolen gateway is still listed in the earlier edition, and can answer first. Members that reach only coordinators would never sign. |
+| Wait for a majority of the listed gateways | The earlier edition may list one gateway, or only replaced ones. A rollback leaves no trace, so every start would have to wait, also while a region is down. |
+
 **Cost.** One more sync of 512 bytes for each edition.
 
 **Tests.** `node_that_has_lost_its_copy_acts_under_no_earlier_edition_and_saves_the_copy_again`, which was the expected failure; `edition_that_cannot_be_saved_raises_the_minimum_serial_only_where_it_runs`;

@@ -339,6 +339,28 @@ fn node_that_has_lost_its_copy_acts_under_no_earlier_edition_and_saves_the_copy_
 }
 
 #[test]
+#[should_panic(expected = "known issue: an empty data directory has no minimum serial")]
+fn known_issue_k74_node_that_has_lost_its_data_directory_acts_under_its_manifest_file() {
+    let mut node = Node::start(0);
+    node.deliver(|document| document.groups[0].retired = true)
+        .unwrap();
+    let directory = node.directory.path();
+    for name in node.read_files().into_keys() {
+        if name != "manifest.json" {
+            fs::remove_file(directory.join(name)).unwrap();
+        }
+    }
+    let loaded = load_coordinator_files(directory, None).unwrap();
+    assert_eq!(loaded.get_document().serial, 1);
+    assert!(
+        MinimumSerial::read(directory)
+            .check_edition(&loaded)
+            .is_err(),
+        "known issue: an empty data directory has no minimum serial"
+    );
+}
+
+#[test]
 fn edition_that_cannot_be_saved_raises_the_minimum_serial_only_where_it_runs() {
     let node = Node::start(0);
     let directory = node.directory.path();
