@@ -17,7 +17,9 @@ If the honest members hold the bundle, the others are too few for a second one.
 In every second restore the signers had restarted. A first attempt, which started one gateway 8 s before the others, did not show the race.
 
 **What no fix covers.** f + 1 members may lack the bundle, as after losing their disks, while no holder's bundle has arrived. The leader cannot tell that from a first offence, in which P4 requires the exclusion.
-Accusations in the backup count among those f + 1.
+
+**The first fix was incomplete.** Accusations in the backup counted among those f + 1, so with f of them stored, one member that had missed the bundle sufficed. Now an accepted loss discards the stored answers of the open cases, and each member is asked again.
+A case that the backup left undecided therefore needs its accusers to be online once more. `accusations_from_before_an_accepted_loss_form_no_bundle` shows both.
 
 **What failed.** The first fix stayed silent instead of abstaining, with no limit. The signer's fuzz target, which requires an answer to each case, found that.
 

@@ -1,9 +1,9 @@
 //! What a restore and a declared loss do to the state that has survived. The lost entries may have
-//! cancelled any pending request, revoked any credential and extended the retention period.
+//! cancelled any pending request, revoked any credential, extended the retention period and decided any case.
 
-use std::io;
+use std::{io, sync::Arc};
 
-use crate::{StoreEvent, apply::Applier, keys::Table};
+use crate::{CaseAnswers, CaseRecord, StoreEvent, apply::Applier, keys::Table};
 
 /// From this command version, an accepted loss does more than refuse the pending requests.
 pub(crate) const LOSS_COMMAND_VERSION: u32 = 5;
@@ -32,6 +32,22 @@ impl Applier<'_> {
 
         let policy = self.read_retention_policy()?.with_admin_period(None);
         self.set_retention(policy)?;
+        self.discard_case_answers()?;
         Ok(true)
+    }
+
+    /// An accuser may hold the bundle of a lost exclusion. Asked again, it abstains and returns that, while
+    /// its stored accusation would help to form a second bundle.
+    fn discard_case_answers(&mut self) -> io::Result<()> {
+        let records: Vec<CaseRecord> = self.transaction.read_prefix(Table::Case.get_prefix())?;
+        for record in records {
+            let answers_key = Table::CaseAnswers.build_key(&record.key);
+            if self.transaction.contains(&answers_key)? {
+                self.transaction.delete(answers_key);
+                let answers = Arc::new(CaseAnswers::default());
+                (self.events).push(StoreEvent::AnswersSaved(record.key, answers));
+            }
+        }
+        Ok(())
     }
 }

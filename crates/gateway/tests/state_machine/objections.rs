@@ -141,6 +141,25 @@ fn accusations_of_different_terms_add_up() {
 }
 
 #[test]
+fn accusations_from_before_an_accepted_loss_form_no_bundle() {
+    let mut harness = Harness::new();
+    let round = create_round(&harness, b"m", 0);
+    let proof = round.create_invalid_proof(0);
+    submit_transcript(&mut harness, &round, &proof);
+    send_accusations(&mut harness, &round, &proof, 1..6);
+    harness.advance_clock(1000);
+    harness.commit_command(frostproof_store::Command::AcceptLoss { unix_ms: None });
+    harness.change_leader();
+    // The earlier accusers would abstain if they held a bundle, and this member has missed that.
+    send_accusations(&mut harness, &round, &proof, 14..15);
+    harness.advance_clock(60_000);
+    assert_eq!(get_exclusion_count(&harness), 0);
+
+    send_accusations(&mut harness, &round, &proof, 1..14);
+    assert_eq!(get_exclusion_count(&harness), 1);
+}
+
+#[test]
 fn answers_that_commit_in_the_next_term_count_in_it() {
     let mut harness = Harness::new();
     let (round, proof) = open_case(&mut harness);
