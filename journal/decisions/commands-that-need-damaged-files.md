@@ -52,6 +52,18 @@ Otherwise the checksum must confirm one of at most two candidates. A statement i
 
 What remains needs a backup: a request that is older than the log, or an overwritten record beside a rejected submission or a second outcome. There the gateway cannot tell, and exits.
 
+## Damage without any copy (K55, K56)
+
+Both stay open. The lost bytes are the only record of which ids were stored and which were refused, so no rule can go on and also keep P7.
+
+| option | why not |
+| --- | --- |
+| Retention passes a lost segment by itself | A key that was cancelled there could then be signed. And "no copy" is never final: a backup that is offline today can repair it tomorrow. |
+| Retention passes it, and its ids stay blocked through the term index | That index is derived, and a gateway that joins later cannot build it without the files. The replicas would answer one submission differently. |
+| A sole gateway skips a damaged recent request | Its id is in the damaged record, so a repeated key would get a second signature. The hashes of its segment could not be computed either. |
+
+What could end both is an operator's explicit acceptance of that loss, as a new log command. It is not built.
+
 ## A gateway that has already diverged
 
 A gateway of 0.4.0 that lost a run may have stored an id twice, and an upgrade does not undo that. Searching the own store for a repeated id would also stop a sole gateway, and every cluster that was restored from one.
