@@ -28,7 +28,7 @@ pub use frostproof_node::{Actions, Hooks, NoHooks};
 pub use hooks::{Cause, Incoming, Outgoing, SignedRound};
 pub use keyring::{Keyring, KeyringError};
 pub use machine::{
-    BundleOperation, HeaderBatch, Job, JobResult, Output, Signer, SignerOptions, SpillStore,
+    BundleOperation, ExcludedMember, HeaderBatch, Job, JobResult, Output, Signer, SignerOptions, SpillStore,
     StatementLookup, StoredBytes, Time,
 };
 pub use metrics::Metrics;

@@ -123,7 +123,8 @@ async fn serve(
     let connector = hooks.get_connector();
     tracing::info!(%operator_key, group_count = keyring.memberships.len(), "signer started");
     let (bundle_sender, mut loaded_bundles) = mpsc::channel(1);
-    let (bundles, stored_evidence_ids) = BundleDirectory::open(&config.data_dir, bundle_sender);
+    let (bundles, stored_evidence_ids, verified_exclusions) =
+        BundleDirectory::open(&config.data_dir, bundle_sender);
     // The storage thread fails on the same error, so the signer declines all rounds while it lasts.
     let mut stored_headers = header_file::read_headers(&config.data_dir).unwrap_or_else(|error| {
         tracing::error!(data_dir = %config.data_dir.display(), %error, "cannot read the stored round headers");
@@ -136,6 +137,7 @@ async fn serve(
             find_indexed_statements(&audit_directory, hashes)
         })),
         stored_evidence_ids,
+        verified_exclusions,
         stored_headers,
         spill_store: Some(Arc::new(SpillFile::new(config.data_dir.clone()))),
         limits: (config.limits)

@@ -42,8 +42,7 @@ use std::{
 
 pub use frostproof_flow::Time;
 use frostproof_protocol::{
-    Accusation, EquivocationProof, Hash, MemberIndex, PublicKey, Role, RoundHeader, Signed,
-    get_public_key,
+    Accusation, EquivocationProof, Hash, PublicKey, Role, RoundHeader, Signed, get_public_key,
     wire::{SignerToCoordinator, SignerToGateway},
 };
 use rand::CryptoRng;
@@ -73,7 +72,7 @@ pub use self::{
     header_blocks::{SpillStore, StoredBytes},
     jobs::{Job, JobResult},
     replays::StatementLookup,
-    stored_bundles::BundleOperation,
+    stored_bundles::{BundleOperation, ExcludedMember},
 };
 pub(crate) use self::{
     headers::{MAX_HEADER_COUNT, MIN_HEADER_COUNT},
@@ -138,6 +137,8 @@ pub struct SignerOptions {
     pub metrics: Metrics,
     /// The bundles that earlier processes saved.
     pub stored_evidence_ids: BTreeSet<Hash>,
+    /// What earlier processes marked as verified, by evidence id.
+    pub verified_exclusions: BTreeMap<Hash, ExcludedMember>,
     /// The headers that earlier processes saved last, each coordinator's oldest first.
     pub stored_headers: Vec<Signed<RoundHeader>>,
     /// Takes the older headers of a long window, which otherwise stay in memory.
@@ -192,8 +193,7 @@ pub struct Signer {
     headers: HeaderHistory,
     header_jobs: HeaderJobs,
     bans: BTreeMap<PublicKey, Ban>,
-    /// Descriptor hash and member index.
-    exclusions: BTreeSet<(Hash, MemberIndex)>,
+    exclusions: BTreeSet<ExcludedMember>,
     /// By case id: this signer's accusation, or `None` if it is the accused.
     case_verdicts: RecentMap<Hash, Option<Box<Signed<Accusation>>>>,
     /// The bundle of a case that this signer judged needs no second share verification.
@@ -247,6 +247,7 @@ impl Signer {
             accused_groups: BTreeSet::new(),
         };
         signer.job_tokens.set_keyring(&signer.keyring);
+        signer.restore_exclusions(options.verified_exclusions);
         signer.set_policy(options.policy);
         signer.update_gauges();
         signer

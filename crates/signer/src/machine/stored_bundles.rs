@@ -10,7 +10,8 @@ use std::{
 
 use frostproof_flow::SizeClass;
 use frostproof_protocol::{
-    Canonical, Evidence, Hash, Identifier, InvalidShareProof, PublicKey, wire::SignerToGateway,
+    Canonical, Evidence, Hash, Identifier, InvalidShareProof, MemberIndex, PublicKey,
+    wire::SignerToGateway,
 };
 
 use super::{Output, Signer, Time};
@@ -35,7 +36,12 @@ pub enum BundleOperation {
     /// Answer with [`Signer::handle_loaded_bundle`], unless the bundle is unreadable.
     Load(Hash),
     Delete(Hash),
+    /// For the next process's [`super::SignerOptions::verified_exclusions`]. It may be lost.
+    MarkVerified(Hash, ExcludedMember),
 }
+
+/// A descriptor hash and a member index.
+pub type ExcludedMember = (Hash, MemberIndex);
 
 /// Whom a bundle convicts. One bundle is kept for each.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,7 +73,7 @@ impl From<&Evidence> for Subject {
 #[derive(Default)]
 pub(super) struct StoredBundles {
     evidence_ids: BTreeSet<Hash>,
-    /// Of the bundles that this process has received or loaded.
+    /// Of the bundles that this process has received, loaded or restored.
     ids_by_subject: BTreeMap<Subject, Hash>,
     /// Those of them whose size class is large.
     large_ids: BTreeSet<Hash>,
@@ -233,6 +239,34 @@ impl ReturnQueue {
 }
 
 impl Signer {
+    /// Applies stored exclusions, so that a start neither fetches nor verifies their bundles again.
+    pub(super) fn restore_exclusions(&mut self, exclusions: BTreeMap<Hash, ExcludedMember>) {
+        let bundles = &mut self.stored_bundles;
+        for (evidence_id, (descriptor_hash, member_index)) in exclusions {
+            if bundles.evidence_ids.contains(&evidence_id)
+                && let Some(membership) = self.keyring.memberships.get(&descriptor_hash)
+                && let Some(member) = (membership.group.descriptor.members).get(usize::from(member_index))
+                // A second bundle for one member is deleted once it is fetched or loaded.
+                && self.exclusions.insert((descriptor_hash, member_index))
+            {
+                let subject = Subject::Member(descriptor_hash, member.identifier);
+                bundles.ids_by_subject.insert(subject, evidence_id);
+                bundles.unloaded_ids.remove(&evidence_id);
+                self.evidence_sync.mark_received(evidence_id, true);
+            }
+        }
+    }
+
+    /// Returns `None` for a ban and for this signer's own exclusion, whose proofs each process needs.
+    fn find_excluded_member(&self, evidence: &Evidence) -> Option<ExcludedMember> {
+        let Subject::Member(descriptor_hash, identifier) = evidence.into() else {
+            return None;
+        };
+        let membership = self.keyring.memberships.get(&descriptor_hash)?;
+        let (member_index, _) = membership.group.descriptor.find_member(&identifier)?;
+        (member_index != membership.member_index).then_some((descriptor_hash, member_index))
+    }
+
     /// Continues a [`BundleOperation::Load`].
     pub fn handle_loaded_bundle(&mut self, now: Time, evidence: Evidence) {
         self.advance_time(now);
@@ -309,6 +343,9 @@ impl Signer {
                 bundles.queue_return(evidence_id);
             }
             self.push_bundle_operation(BundleOperation::Save(evidence_id, evidence.clone()));
+        }
+        if let Some(member) = self.find_excluded_member(evidence) {
+            self.push_bundle_operation(BundleOperation::MarkVerified(evidence_id, member));
         }
         if let Some(previous_id) = previous_id.filter(|id| *id != evidence_id) {
             self.delete_bundle(previous_id);

@@ -1,17 +1,19 @@
 //! The exclusions that a signer keeps, and returns to a leader that has lost them.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use frostproof_protocol::{
     Canonical, Case, Evidence, ExclusionBundle, Statement,
-    wire::{CaseAnswer, GatewayToSigner, SignerToGateway},
+    wire::{CaseAnswer, DeclineReason::ExcludedMember, GatewayToSigner, SignerToGateway},
 };
 use frostproof_signer::{
     Incoming, NoHooks, Policy, SignerOptions,
     fixture::{Harness, create_statement},
 };
 
-use crate::{create_peers, expect_share, observer::submit_case, start_signer};
+use crate::{
+    assert_declined, create_peers, expect_share, observer::submit_case, request_share, start_signer,
+};
 
 fn announce_exclusion(harness: &mut Harness, accused: usize) -> Evidence {
     let request = harness.create_request(0, "a");
@@ -21,8 +23,15 @@ fn announce_exclusion(harness: &mut Harness, accused: usize) -> Evidence {
     evidence
 }
 
-fn restart_signer(harness: Harness) -> Harness {
+/// Like the first start after an upgrade from release 0.4.0, which marked no bundle as verified.
+fn restart_signer(mut harness: Harness) -> Harness {
+    harness.verified_exclusions.clear();
+    restart_signer_with_markers(harness)
+}
+
+fn restart_signer_with_markers(harness: Harness) -> Harness {
     let options = SignerOptions {
+        verified_exclusions: harness.verified_exclusions,
         stored_evidence_ids: harness.bundles.keys().copied().collect(),
         ..SignerOptions::default()
     };
@@ -323,4 +332,36 @@ fn bundle_that_no_leader_commits_blocks_no_case_for_good() {
         harness.advance_time(Duration::from_secs(60));
     }
     assert!(is_member_accused(&mut harness, &case));
+}
+
+#[test]
+fn restarted_signer_applies_the_exclusions_of_other_members_without_their_bundles() {
+    let mut harness = start_signer();
+    let bundles = [0, 1, 2, 3].map(|accused| announce_exclusion(&mut harness, accused));
+    let [own_id, listed_id, deleted_id, _] = bundles.each_ref().map(Canonical::compute_hash);
+    harness.bundles.remove(&deleted_id);
+    let mut harness = restart_signer_with_markers(harness);
+    let mut announce_listing = |term, evidence_ids| {
+        harness.send_from_gateway(0, GatewayToSigner::Leader { term, evidence_ids });
+        let messages = harness.gateway_messages.iter();
+        BTreeSet::from_iter(messages.flat_map(|(_, message)| match message {
+            SignerToGateway::FetchEvidence { evidence_ids } => evidence_ids.clone(),
+            _ => Vec::new(),
+        }))
+    };
+    let fetched_ids = announce_listing(2, vec![own_id, listed_id, deleted_id]);
+    assert_eq!(fetched_ids, [own_id, deleted_id].into());
+    assert_eq!(take_returned_bundles(&mut harness), bundles[3..]);
+}
+
+#[test]
+fn restarted_signer_declines_an_excluded_member_without_verifying_its_bundle() {
+    let mut harness = start_signer();
+    let evidence_ids = vec![announce_exclusion(&mut harness, 1).compute_hash()];
+    let mut harness = restart_signer_with_markers(harness);
+    let term = 2;
+    harness.send_from_gateway(0, GatewayToSigner::Leader { term, evidence_ids });
+    assert!(harness.signer.is_ready());
+    assert_declined(&request_share(&mut harness, 0, "b"), ExcludedMember);
+    assert_eq!(harness.metrics.share_verifications.get(), 0);
 }
