@@ -9,6 +9,10 @@ use std::{
 
 use rustix::fs::{Advice, fadvise, syncfs};
 
+/// A directory with more entries gets one sync of its file system in place of an fsync of each. That also
+/// waits for other programs' writes, so it is not used for a few files.
+const MAX_FSYNC_COUNT: usize = 64;
+
 /// The kernel releases the lock when this is dropped or the process ends, so nothing needs to be
 /// cleaned up after SIGKILL.
 #[derive(Debug)]
@@ -57,7 +61,7 @@ pub fn lock_data_directory_with(
         }
     };
     let lock = lock().map_err(|error| describe_error("lock data directory", path, error))?;
-    sync_tree(path, history_directory)?;
+    sync_tree(path, history_directory, false)?;
     Ok(lock)
 }
 
@@ -73,7 +77,8 @@ pub fn create_directory(path: &Path) -> io::Result<()> {
     parents.try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
-fn sync_tree(path: &Path, history_directory: Option<&Path>) -> io::Result<()> {
+/// With `is_synced`, it only evicts the pages.
+fn sync_tree(path: &Path, history_directory: Option<&Path>, is_synced: bool) -> io::Result<()> {
     let sync = || {
         let (file, mut children) = (File::open(path)?, Vec::new());
         let result = if Some(path) == history_directory {
@@ -85,7 +90,12 @@ fn sync_tree(path: &Path, history_directory: Option<&Path>) -> io::Result<()> {
                 }
             }
             let evict_pages = || Ok(fadvise(&file, 0, None, Advice::DontNeed)?);
-            file.sync_all().and(evict_pages())
+            let result = match (is_synced, children.len() > MAX_FSYNC_COUNT) {
+                (true, _) => Ok(()),
+                (false, true) => syncfs(&file).map_err(io::Error::from),
+                (false, false) => file.sync_all(),
+            };
+            result.and(evict_pages())
         };
         match result {
             // A signer or coordinator must start on a full disk, and a gateway stops at its first write.
@@ -100,7 +110,11 @@ fn sync_tree(path: &Path, history_directory: Option<&Path>) -> io::Result<()> {
     };
     (children.iter())
         .filter(|child| child.is_dir() || child.is_file())
-        .try_for_each(|child| sync_tree(child, history_directory))
+        .try_for_each(|child| {
+            // A subdirectory may be another file system.
+            let is_synced = children.len() > MAX_FSYNC_COUNT && child.is_file();
+            sync_tree(child, history_directory, is_synced)
+        })
 }
 
 fn describe_error(action: &str, path: &Path, error: io::Error) -> io::Error {
@@ -146,6 +160,18 @@ mod tests {
         std::os::unix::fs::symlink("/proc/version", history_directory.join("file")).unwrap();
         assert!(lock_data_directory(directory.path()).is_err());
         drop(lock_data_directory_with(directory.path(), Some(&history_directory)).unwrap());
+    }
+
+    #[test]
+    fn lock_syncs_no_single_file_of_a_large_directory() {
+        let directory = tempfile::tempdir().unwrap();
+        // Its fsync fails.
+        std::os::unix::fs::symlink("/proc/version", directory.path().join("file")).unwrap();
+        for index in 0..MAX_FSYNC_COUNT {
+            assert!(lock_data_directory(directory.path()).is_err());
+            fs::write(directory.path().join(index.to_string()), []).unwrap();
+        }
+        drop(lock_data_directory(directory.path()).unwrap());
     }
 
     #[test]
