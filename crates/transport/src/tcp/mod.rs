@@ -75,6 +75,7 @@ async fn connect_tcp_stream(address: SocketAddr) -> io::Result<TcpStream> {
     limit_retransmission_backoff(&socket);
     // The handshake announces the first window.
     enlarge_receive_window(&socket)?;
+    delay_acknowledgements(&socket)?;
     let stream = socket.connect(address).await?;
     // Only the dialer can repair a link, so only it probes. Keepalive wakes no process.
     let keepalive = TcpKeepalive::new()
@@ -92,8 +93,11 @@ pub struct TcpAcceptor {
 
 impl TcpAcceptor {
     pub fn bind(listen: SocketAddr) -> io::Result<Self> {
+        let listener = bind_tcp_listener(listen)?;
+        // Accepted sockets inherit it.
+        delay_acknowledgements(&listener)?;
         Ok(Self {
-            listener: bind_tcp_listener(listen)?,
+            listener,
             copies: None,
         })
     }
@@ -161,6 +165,18 @@ fn configure_stream(stream: TcpStream) -> io::Result<TcpStream> {
     Ok(stream)
 }
 
+/// Each segment of a link's handshakes is answered at once, and the answer can carry its acknowledgement.
+/// The kernel ends this mode by itself when an acknowledgement finds no answer to travel with.
+#[cfg(target_os = "linux")]
+fn delay_acknowledgements(socket: &impl std::os::fd::AsFd) -> io::Result<()> {
+    SockRef::from(socket).set_tcp_quickack(false)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn delay_acknowledgements<T>(_socket: &T) -> io::Result<()> {
+    Ok(())
+}
+
 /// A kernel without the option costs only time after a partition.
 #[cfg(target_os = "linux")]
 fn limit_retransmission_backoff(socket: &impl std::os::fd::AsRawFd) {
@@ -193,3 +209,15 @@ pub(crate) fn select_loss_tolerant_control(stream: &TcpStream) {
 
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn select_loss_tolerant_control(_stream: &TcpStream) {}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// A connected socket leaves the mode at a time that depends on the scheduler.
+    #[tokio::test]
+    async fn acceptor_delays_the_acknowledgements_of_new_connections() {
+        let acceptor = TcpAcceptor::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        assert!(!SockRef::from(&acceptor.listener).tcp_quickack().unwrap());
+    }
+}
