@@ -12,6 +12,7 @@ use std::{
     iter,
     mem::{self, MaybeUninit},
     pin::{Pin, pin},
+    sync::OnceLock,
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -62,13 +63,17 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(mut session: Session, options: &LinkOptions) -> Self {
+    /// Links with the same `tick_origin` and period tick together.
+    pub fn new(
+        mut session: Session,
+        options: &LinkOptions,
+        tick_origin: &OnceLock<Instant>,
+    ) -> Self {
         let tick_period = options
             .heartbeat_interval
             .min(options.idle_timeout.min(session.peer_idle_timeout) / 4)
             .max(MIN_TICK_PERIOD);
-        // A random phase spreads the heartbeats of links that were established together.
-        let first_tick = Instant::now() + tick_period.mul_f64(rand::random());
+        let first_tick = compute_first_tick(tick_origin, tick_period);
         let mut ticker = tokio::time::interval_at(first_tick, tick_period);
         ticker.set_missed_tick_behavior(MissedTickBehavior::Delay);
         // `poll_write` passes rustls one batch at a time, which is the bound.
@@ -283,6 +288,16 @@ impl Connection {
     }
 }
 
+/// Returns a time within one `period` from now.
+fn compute_first_tick(origin: &OnceLock<Instant>, period: Duration) -> Instant {
+    let now = Instant::now();
+    // A random phase spreads the heartbeats of links that were established together.
+    let origin = *origin.get_or_init(|| now + period.mul_f64(rand::random()));
+    let offset_ns = (origin.saturating_duration_since(now).as_nanos() as i128)
+        - (now.saturating_duration_since(origin).as_nanos() as i128);
+    now + Duration::from_nanos(offset_ns.rem_euclid(period.as_nanos() as i128) as u64)
+}
+
 /// Counts one read or write, or lets the thread's other tasks and sockets go first. tokio alone
 /// allows 128 in a row, which for a large message take as long as several commits (P9).
 fn poll_turn(operation_count: &mut usize, context: &mut Context<'_>) -> Poll<()> {
@@ -325,5 +340,22 @@ impl Write for NonBlockingWriter<'_, '_> {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn links_with_one_origin_tick_together_and_within_a_period() {
+        let (origin, period) = (OnceLock::new(), Duration::from_secs(20));
+        let first_tick = compute_first_tick(&origin, period);
+        for _ in 0..30 {
+            tokio::time::advance(Duration::from_millis(1700)).await;
+            let tick = compute_first_tick(&origin, period);
+            assert!((Instant::now()..Instant::now() + period).contains(&tick));
+            assert_eq!((tick - first_tick).as_nanos() % period.as_nanos(), 0);
+        }
     }
 }

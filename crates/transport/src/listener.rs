@@ -4,7 +4,7 @@ use std::{
     collections::{HashMap, HashSet},
     fmt, io,
     net::SocketAddr,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     time::Duration,
 };
 
@@ -242,7 +242,7 @@ impl Listener {
         address: SocketAddr,
         cancellation: CancellationToken,
     ) {
-        let connection = Connection::new(session, &self.options);
+        let connection = Connection::new(session, &self.options, &OnceLock::new());
         let link = connection.get_link().clone();
         self.insert_link(&link);
         // The key may have been revoked between the handshake and the insertion.

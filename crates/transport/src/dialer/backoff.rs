@@ -1,7 +1,7 @@
 //! When a dialer starts its next round of attempts (`journal/decisions/dialing.md`).
 
 use std::{
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex, MutexGuard, OnceLock},
     time::Duration,
 };
 
@@ -29,6 +29,8 @@ pub struct DialerGroup {
     links: watch::Sender<GroupLinks>,
     last_frame_at: Arc<Mutex<Option<Instant>>>,
     has_interchangeable_peers: bool,
+    /// One wake-up of an idle node sends the heartbeats of all these links.
+    pub(super) tick_origin: Arc<OnceLock<Instant>>,
 }
 
 #[derive(Debug, Default)]

@@ -103,7 +103,7 @@ impl Dialer {
             tracing::debug!(%endpoint, "link established");
             self.endpoints.record_success(&endpoint);
             let connected_at = Instant::now();
-            let connection = Connection::new(session, &self.handshaker.options);
+            let connection = Connection::new(session, &self.handshaker.options, &group.tick_origin);
             let closing = cancellation.child_token();
             let serve = async {
                 let _link_guard = group.count_link();
