@@ -13,10 +13,9 @@ use std::{
 };
 
 use bytes::{Buf, Bytes};
+use frostproof_node::PreciseTimer;
 use frostproof_transport::{BoxedStream, Connector, StreamFuture, TcpConnector};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-
-use crate::timer::PreciseTimer;
 
 /// Plays the part of the TCP window.
 const MAX_IN_FLIGHT_BYTES: usize = 4 << 20;

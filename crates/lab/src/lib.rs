@@ -35,7 +35,6 @@ pub mod regions;
 pub mod scenario;
 pub mod simulator;
 pub mod stats;
-mod timer;
 pub mod usage;
 
 pub use commands::run_from;

@@ -19,6 +19,7 @@ mod log_writer;
 mod logging;
 mod metrics;
 pub mod output;
+mod precise_timer;
 mod process;
 mod token_bucket;
 mod vm_generation;
@@ -37,6 +38,7 @@ pub use hooks::{Actions, Hooks, NoHooks, StateMachine};
 pub use link_table::{EncodedMessage, LinkTable, PeerEvent};
 pub use logging::{LogConfig, LogFormat, LogLevel, init_logging, report_exit_error};
 pub use metrics::{METRICS_CONTENT_TYPE, MetricsServer, encode_metrics, serve_metrics};
+pub use precise_timer::PreciseTimer;
 pub use process::{
     ReloadSignal, defer_reloads, disable_core_dumps, raise_open_file_limit, restart_process,
     wait_for_shutdown,

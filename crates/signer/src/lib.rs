@@ -28,8 +28,8 @@ pub use frostproof_node::{Actions, Hooks, NoHooks};
 pub use hooks::{Cause, Incoming, Outgoing, SignedRound};
 pub use keyring::{Keyring, KeyringError};
 pub use machine::{
-    BundleOperation, ExcludedMember, HeaderBatch, Job, JobResult, Output, Signer, SignerOptions, SpillStore,
-    StatementLookup, StoredBytes, Time,
+    BundleOperation, ExcludedMember, HeaderBatch, Job, JobResult, Output, Signer, SignerOptions,
+    SpillStore, StatementLookup, StoredBytes, Time,
 };
 pub use metrics::Metrics;
 pub use policy::{Policy, PolicyHook, PolicyQuery, PolicyRules, PolicyVerdict, RateLimit};

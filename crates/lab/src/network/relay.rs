@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use frostproof_node::PreciseTimer;
 use frostproof_transport::BoxedStream;
 use futures::{SinkExt, StreamExt, channel::mpsc, future::poll_fn};
 use tokio::{
@@ -11,7 +12,6 @@ use tokio::{
 };
 
 use super::rules::RuleFile;
-use crate::timer::PreciseTimer;
 
 pub(super) const CHUNK_BYTES: usize = 32 << 10;
 /// Plays the part of the TCP window.

@@ -14,7 +14,7 @@ use std::{
 };
 
 use frostproof_distribution::Subscriber;
-use frostproof_node::{EncodedMessage, LinkTable, PeerEvent, VmGeneration, Witness};
+use frostproof_node::{EncodedMessage, LinkTable, PeerEvent, PreciseTimer, VmGeneration, Witness};
 use frostproof_protocol::{
     Manifest, PublicKey,
     wire::{HistoryMessage, decode_message},
@@ -71,7 +71,9 @@ struct State {
     waker: Waker,
     timer: Pin<Box<Sleep>>,
     /// Of `timer`, by `clock`.
-    timer_deadline: Duration,
+    timer_deadline: Option<Duration>,
+    /// For `approvals_watch`. It causes most wake-ups of an idle signer, and `timer` would double them.
+    watch_timer: PreciseTimer,
     /// Inputs then only queue their work, so that all links are read between slices.
     has_backlog: bool,
 }
@@ -91,7 +93,8 @@ impl EventLoop {
                 synced_batch_number: 0,
                 waker: Waker::noop().clone(),
                 timer: Box::pin(tokio::time::sleep(Duration::MAX)),
-                timer_deadline: Duration::MAX,
+                timer_deadline: None,
+                watch_timer: PreciseTimer::default(),
                 has_backlog: true,
             })
         }))
@@ -197,19 +200,28 @@ impl State {
         self.signer.flush_early(now);
         self.perform_outputs();
         let poll_deadline = self.environment.approvals_watch.poll_files(now.monotonic);
-        let deadline =
-            (self.signer.get_next_timeout()).map_or(poll_deadline, |at| at.min(poll_deadline));
-        self.has_backlog = deadline <= now.monotonic;
-        if !self.has_backlog && (deadline != self.timer_deadline || self.timer.is_elapsed()) {
+        let deadline = self.signer.get_next_timeout();
+        self.has_backlog = is_due(deadline, now) || self.set_timers(deadline, poll_deadline);
+    }
+
+    /// Returns whether either deadline has passed.
+    fn set_timers(&mut self, deadline: Option<Duration>, poll_deadline: Duration) -> bool {
+        if deadline != self.timer_deadline || self.timer.is_elapsed() {
             self.timer_deadline = deadline;
             // After a `reset` to a later time, tokio would still wake the thread at the earlier one.
-            (self.timer).set(tokio::time::sleep_until(
-                self.clock.get_instant(deadline).into(),
-            ));
-            // Without `unconstrained`, a task that has used up its budget would register no waker.
-            let timer = pin!(unconstrained(self.timer.as_mut()));
-            self.has_backlog = timer.poll(&mut Context::from_waker(&self.waker)).is_ready();
+            self.timer.set(match deadline {
+                Some(deadline) => tokio::time::sleep_until(self.clock.get_instant(deadline).into()),
+                None => tokio::time::sleep(Duration::MAX),
+            });
         }
+        let poll_at = self.clock.get_instant(poll_deadline);
+        let timers = poll_fn(|context| match self.timer.as_mut().poll(context) {
+            Poll::Ready(()) => Poll::Ready(()),
+            Poll::Pending => (self.watch_timer.poll_deadline(context, poll_at))
+                .map(|result| result.expect("a timerfd can be created and set")),
+        });
+        // Without `unconstrained`, a task that has used up its budget would register no waker.
+        (pin!(unconstrained(timers)).poll(&mut Context::from_waker(&self.waker))).is_ready()
     }
 
     /// Returns the time, and updates the state of the audit log. Call it before a share can be made.

@@ -1,4 +1,4 @@
-//! A timer for delayed links. tokio's timers round up to a millisecond, and wake the process once
+//! A timer for short delays and for idle processes. tokio's timers round up to a millisecond, and wake the process once
 //! more for each level of their timing wheel. A timerfd does neither.
 
 use std::{
@@ -14,9 +14,9 @@ use rustix::time::{
 };
 use tokio::io::{Interest, unix::AsyncFd};
 
-/// It opens its descriptor at the first wait, since most links are never delayed.
+/// It opens its descriptor at the first wait.
 #[derive(Default)]
-pub(crate) struct PreciseTimer {
+pub struct PreciseTimer {
     descriptor: Option<AsyncFd<OwnedFd>>,
     deadline: Option<Instant>,
 }
