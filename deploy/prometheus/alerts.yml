@@ -51,7 +51,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has joined the cluster but cannot serve"
-          description: "It is cut off from the leader, is much slower than the others, or has a blocked disk. /readyz on its API port says which."
+          description: "It is cut off from the leader, is much slower than the others, has a blocked disk, waits for a repair, or cannot run the committed edition. /readyz on its API port says which."
       - alert: FrostproofNoCoordinator
         expr: frostproof_gateway_connected_coordinators == 0 and frostproof_gateway_is_leader == 1
         for: 1m
@@ -127,7 +127,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Gateways run different editions of the manifest"
-          description: "Look for 'reload refused' in their logs."
+          description: "Look for 'reload refused' or 'does not run the committed serial' in their logs."
   - name: frostproof-nodes
     rules:
       - alert: FrostproofNodeDown

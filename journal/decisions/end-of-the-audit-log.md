@@ -21,12 +21,28 @@ The segment's number skips one, because a search and a list compare hashes only 
 
 The first plan was that gap alone. Every later search would then have failed, also after a restore from a backup of a running signer. With the surviving hash, a search answers and adds a note.
 
+## A disk that goes back as a whole
+
+If the head file goes back with the log, the disk equals that of a signer that wrote less, and no local rule can tell them apart. So the last option above was built after all, with link version 5.
+
+| question | choice | what lost |
+| --- | --- | --- |
+| Who keeps the head | Each gateway, in memory and in a file that it rewrites at most every 10 s. | The replicated log: 500 commands a second from 2,500 busy signers, and a rollback of the registry's site would take them too. Memory alone fails when a whole site loses power, which is when a disk loses a synced write. |
+| When it is sent | 200 ms after a sync, at most every 5 s, and never by an idle signer. | With each share: a signature for each round, and the coordinator would have to pass it on. |
+| Whether a start waits for it | No. The signer may continue the shorter chain, so it looks for the hash in its segment. | Waiting lets a silent registry stop a signer. Comparing only positions misses a log that has grown past the lost head. |
+| How the loss is recorded | A file in `audit/`. | A new segment that continues from the lost hash, as above. The chain may have forked by then, and the writer would have to stop for it. |
+| Old heads that a registry replays | Each head has the count of recorded rollbacks, and one below the log's is ignored. | A list of lost heads grows with each replay. |
+| A new disk | The loss is recorded, and lists are still given, since each shows where the log starts. | Without lists, five new disks in a group's life would end its proofs for good. |
+
+A signer replaces a gateway's head only after it has compared it, and has synced the record of a loss. It answers no query for a list during a comparison.
+
 ## What remains
 
-If the head file goes back with the log, the disk equals that of a signer that wrote less, and no local rule can tell them apart. That is a whole `data_dir` that goes back, a disk that loses a synced write in a power loss within about 30 s, or someone who rewrites both files.
-`--expect-hash` covers those, up to the last hash that the operator kept. The last option above could fix it, so it is the known issue K59.
+Records that no gateway has heard of (K59). Ending that needs another party's acknowledgement before each share leaves: a second wide-area round trip for each request, and a registry that can stop the signer.
+A registry can also withhold a head. `--expect-hash` covers both, up to the last hash that the operator kept.
 
 ## Cost
 
 One write of 512 bytes to the page cache for each sync, which took 0.8 to 0.9 µs in a Python loop. No signing run was timed.
 A backup that is copied during a write can have a later head than log. The loss that it then shows is real, but ends that member's lists.
+For the gateways' copies, a busy signer makes one signature and sends each gateway about 160 bytes every 5 s. It syncs nothing more. After a crash it reads its last segment once more.

@@ -8,7 +8,9 @@ use std::{
 use bytes::Bytes;
 use frostproof_protocol::{
     Hash, PublicKey,
-    wire::{HISTORY_ANSWER_TIMEOUT, HistoryMessage, HistoryQuery},
+    wire::{
+        CLOSED_LINK_CAUSE, HISTORY_ANSWER_TIMEOUT, HistoryMessage, HistoryQuery, MISSING_LINK_CAUSE,
+    },
 };
 use frostproof_transport::{Link, LinkEvent, LinkId, LinkVersion};
 use tokio::{sync::oneshot, time::timeout};
@@ -89,7 +91,7 @@ impl HistoryRelay {
             }
             let links = (state.links.values()).filter(|link| link.get_peer_key() == member_key.0);
             let Some(link) = links.max_by_key(|link| link.get_id()) else {
-                return Ok(Err("it is not connected to this gateway"));
+                return Ok(Err(MISSING_LINK_CAUSE));
             };
             if link.get_version() < LinkVersion::V4 {
                 return Ok(Err("it runs release 0.3.0, which has no such lists"));
@@ -113,7 +115,7 @@ impl HistoryRelay {
             }
         }
         Ok(match timeout(HISTORY_ANSWER_TIMEOUT, receiver).await {
-            Ok(answer) => answer.map_err(|_| "its link to this gateway has closed"),
+            Ok(answer) => answer.map_err(|_| CLOSED_LINK_CAUSE),
             Err(_) => Err("it has not answered in time"),
         })
     }

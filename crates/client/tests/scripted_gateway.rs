@@ -1072,9 +1072,8 @@ async fn endless_sequence_discards_no_request_while_no_coordinator_runs() {
     }
 }
 
-/// Returns how many calls the client makes to two gateways that both give no list, for `cause`.
-async fn count_history_calls(cause: &'static str) -> usize {
-    start_virtual_clock();
+/// Returns how many calls the client makes to each of two gateways that give no list, for `cause`.
+async fn count_history_calls(cause: &'static str) -> [usize; 2] {
     let script =
         move |_: &ReceivedCall, _| Json(json!({"page": null, "detail": cause})).into_response();
     let gateways = [start_gateway(script).await, start_gateway(script).await];
@@ -1088,27 +1087,26 @@ async fn count_history_calls(cause: &'static str) -> usize {
     let member = "signer-0".parse().unwrap();
     let answer = client.get_history_page(&member, &query).await.unwrap();
     assert_eq!(answer, Err(cause.to_owned()));
-    (gateways.iter().map(|(_, log)| log.lock().unwrap().len())).sum()
+    gateways.map(|(_, log)| log.lock().unwrap().len())
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a full queue is a final answer")]
-async fn known_issue_k42_history_query_is_not_repeated_at_a_busy_member() {
-    let call_count = count_history_calls("16 other queries are waiting").await;
-    assert!(
-        call_count > 1,
-        "known issue: a full queue is a final answer"
-    );
+async fn history_query_is_repeated_at_a_busy_member() {
+    start_virtual_clock();
+    let call_counts = count_history_calls("16 other queries are waiting").await;
+    assert!(call_counts.iter().sum::<usize>() > 3, "{call_counts:?}");
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a missing link is a final answer")]
-async fn known_issue_k42_history_query_is_not_repeated_at_another_gateway() {
-    let call_count = count_history_calls("it is not connected to this gateway").await;
-    assert!(
-        call_count > 1,
-        "known issue: a missing link is a final answer"
-    );
+async fn history_query_is_repeated_at_each_gateway_that_may_have_a_link() {
+    start_virtual_clock();
+    for cause in [
+        "it is not connected to this gateway",
+        "its link to this gateway has closed",
+    ] {
+        let call_counts = count_history_calls(cause).await;
+        assert!(!call_counts.contains(&0), "{call_counts:?}");
+    }
 }
 
 /// The calls that a gateway has received, apart from probes, and the connections that it has accepted.

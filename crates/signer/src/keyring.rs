@@ -1,7 +1,7 @@
 //! One edition of the manifest, joined with this signer's keys and approvals.
 
 use std::{
-    collections::{BTreeMap, HashMap, hash_map::Entry},
+    collections::{BTreeMap, BTreeSet, HashMap, hash_map::Entry},
     path::Path,
     sync::Arc,
 };
@@ -168,6 +168,24 @@ impl Keyring {
         for group in &self.unapproved_groups {
             tracing::warn!(group = %group.get_id(), "declining the requesters or formats that are not approved; run `frostproof manifest approve`");
         }
+    }
+
+    /// Returns whether `key` is approved, but not as a trusted publisher. The manifest does not mark those.
+    pub(crate) fn lacks_rule(&self, key: &PublicKey) -> bool {
+        self.requesters.contains_key(key) && !self.publishers.contains_key(key)
+    }
+
+    /// Also counts the groups with a requester among `keys_without_rule`.
+    pub(crate) fn count_unapproved_groups(&self, keys_without_rule: &BTreeSet<PublicKey>) -> usize {
+        if keys_without_rule.is_empty() {
+            return self.unapproved_groups.len();
+        }
+        let affected_hashes = self.memberships.iter().filter_map(|(hash, membership)| {
+            let mut requesters = membership.terms.requesters.iter();
+            (requesters.any(|requester| keys_without_rule.contains(&requester.key))).then_some(hash)
+        });
+        let unapproved_hashes = (self.unapproved_groups.iter()).map(|group| &group.descriptor_hash);
+        BTreeSet::from_iter(affected_hashes.chain(unapproved_hashes)).len()
     }
 
     /// Returns whether the group has a trusted publisher, and no requester with `key`.

@@ -159,7 +159,7 @@ impl StoreReader {
         required_count.saturating_sub(member_count - unenrolled_mask.len())
     }
 
-    pub(crate) fn get_enrollment_revision(&self) -> u64 {
+    pub fn get_enrollment_revision(&self) -> u64 {
         self.lock().enrollments.revision
     }
 

@@ -16,11 +16,11 @@ use utoipa::ToSchema;
 
 use crate::{
     authentication::Caller,
-    barrier::describe_unreadiness,
     command_log::CommandLog,
     jobs::Jobs,
     local_state::LocalState,
     problem::{ErrorCode, Problem},
+    readiness::find_unreadiness,
     routing::build_route_headers,
 };
 
@@ -176,7 +176,7 @@ pub(super) async fn get_status(
             .map(|gateway| gateway.name.to_string())
             .collect(),
         voters: log.voter_names.values().cloned().collect(),
-        ready: log.is_ready() && state.editions.get_load_failure().is_none(),
+        ready: find_unreadiness(log.clone(), reader, &*state.editions).is_none(),
         boot_gate: log.gate.to_string(),
         term: log.term,
         version: env!("CARGO_PKG_VERSION"),
@@ -237,13 +237,7 @@ pub(super) async fn get_readiness(
     State(state): State<Arc<LocalState>>,
     State(log): State<Arc<dyn CommandLog>>,
 ) -> Result<impl IntoResponse, Problem> {
-    let mut status = log.get_status();
-    // Clients that left during a transfer would only add the round trip to another gateway.
-    status.leader_index = status.leader_index.or(status.successor_index);
-    let damage = state.reader.describe_awaited_repair();
-    match (damage.or_else(|| describe_unreadiness(&status)))
-        .or_else(|| state.editions.get_load_failure())
-    {
+    match find_unreadiness(log.get_status(), &state.reader, &*state.editions) {
         None => Ok((log.get_route().map(build_route_headers), "ready\n")),
         Some(cause) => Err(Problem::from_unavailable(format!(
             "this gateway is not ready: {cause}"

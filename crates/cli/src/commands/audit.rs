@@ -8,7 +8,8 @@ use frostproof_protocol::{Hash, Name, RequestId, Signed, wire::HistoryQuery};
 use frostproof_provision::{approvals::Approvals, load_signing_key, read_node_manifest};
 use frostproof_signer::Config;
 use frostproof_signer::audit::{
-    self, AUDIT_DIRECTORY, Entry, Event, LogSummary, LostEnd, StatementSummary, TornTail, read_log,
+    self, AUDIT_DIRECTORY, Entry, Event, LogSummary, LostEnd, Rollback, StatementSummary, TornTail,
+    read_log,
 };
 use jiff::Timestamp;
 
@@ -169,7 +170,10 @@ fn verify_log(log: &LogOptions, expected_hash: Option<Hash>) -> Result<()> {
     // Each loss that the signer has recorded starts a segment.
     let mut previous_hash = audit::INITIAL_HASH;
     let (mut loss_count, mut accepted_loss_count) = (0, None);
+    let mut expected_unix_ms = None;
+    let mut last_unix_ms = None;
     let summary = read_log(&log.data_dir.join(AUDIT_DIRECTORY), |entry| {
+        last_unix_ms = Some(entry.record.unix_ms);
         if let Event::Segment {
             surviving_hash: Some(hash),
             ..
@@ -178,7 +182,7 @@ fn verify_log(log: &LogOptions, expected_hash: Option<Hash>) -> Result<()> {
             loss_count += usize::from(previous_hash == hash);
         }
         if Some(entry.hash) == expected_hash {
-            accepted_loss_count = Some(loss_count);
+            (accepted_loss_count, expected_unix_ms) = (Some(loss_count), last_unix_ms);
         }
         previous_hash = entry.hash;
     })?;
@@ -196,6 +200,17 @@ fn verify_log(log: &LogOptions, expected_hash: Option<Hash>) -> Result<()> {
         ),
         None => {}
     }
+    if let Some(rollback) = &summary.rollback {
+        let is_later = |unix_ms| unix_ms > Some(rollback.detected_at_unix_ms);
+        let remedy = match is_later(last_unix_ms) {
+            true => format!("--expect-hash {}", summary.head_hash),
+            false => "--expect-hash with the hash of a later record".to_owned(),
+        };
+        ensure!(
+            is_later(expected_unix_ms),
+            "{rollback}; the rest of the chain is intact, and {remedy} accepts this loss"
+        );
+    }
     log.output
         .print_result(&summary, || format_summary(&summary))
 }
@@ -209,6 +224,7 @@ fn format_summary(summary: &LogSummary) -> String {
         summary.continues_from,
         &summary.torn_tails,
         &summary.lost_ends,
+        summary.rollback.as_ref(),
         &summary.conflicting_paths,
     )
 }
@@ -217,6 +233,7 @@ fn format_notes(
     continues_from: Option<Hash>,
     torn_tails: &[TornTail],
     lost_ends: &[LostEnd],
+    rollback: Option<&Rollback>,
     conflicting_paths: &[PathBuf],
 ) -> String {
     let mut text = String::new();
@@ -232,6 +249,9 @@ fn format_notes(
     }
     for end in lost_ends {
         text += &format!("note: {end}\n");
+    }
+    if let Some(rollback) = rollback {
+        text += &format!("note: {rollback}\n");
     }
     for path in conflicting_paths {
         text += &format!(
@@ -261,6 +281,7 @@ fn search_log(
             result.continues_from,
             &result.torn_tails,
             &result.lost_ends,
+            result.rollback.as_ref(),
             &result.conflicting_paths
         )
     );

@@ -215,3 +215,66 @@ fn verify_fails_after_a_lost_end_until_a_later_hash_accepts_it() {
     let arguments = format!("verify --expect-hash {}", &advice[..64]);
     run_audit(&data_dir, &arguments).unwrap();
 }
+
+#[test]
+fn gateway_shows_a_signer_that_its_whole_data_directory_went_back() {
+    let mut harness = Harness::start_default();
+    // Each of the others must now sign every file.
+    for name in ["signer-3", "signer-4"] {
+        harness.supervisor.kill_node(name).unwrap();
+    }
+    let [data_dir, gateway_dir] = ["signer-0", "gateway-0"]
+        .map(|name| harness.cluster.get_node(name).unwrap().data_dir.clone());
+    let sign_file = |harness: &Harness, prefix| {
+        let name = harness.write_files(prefix, 1);
+        harness.run_command(&format!("sign --group group-0 {name}"), 0);
+    };
+    let read_last_hash = |data_dir: &Path| -> Hash {
+        serde_json::from_value(search_log(data_dir, "--limit 1")[0]["hash"].clone()).unwrap()
+    };
+    sign_file(&harness, "kept");
+    harness.supervisor.kill_node("signer-0").unwrap();
+    let (backup_dir, kept_hash) = (harness.get_path("backup"), read_last_hash(&data_dir));
+    let copy = Command::new("cp")
+        .arg("-a")
+        .args([&data_dir, &backup_dir])
+        .status();
+    assert!(copy.unwrap().success());
+    harness.supervisor.restart_node("signer-0").unwrap();
+    sign_file(&harness, "lost");
+    wait_until(|| {
+        let bytes = fs::read(gateway_dir.join("audit-heads")).unwrap_or_default();
+        let last_hash = read_last_hash(&data_dir);
+        bytes.windows(32).any(|window| window == last_hash.0)
+    });
+
+    let node_names = ["signer-0", "gateway-0", "gateway-1", "gateway-2"];
+    for name in node_names {
+        harness.supervisor.kill_node(name).unwrap();
+    }
+    fs::remove_dir_all(&data_dir).unwrap();
+    fs::rename(&backup_dir, &data_dir).unwrap();
+    assert_contains(&run_audit(&data_dir, "verify").unwrap(), "intact");
+    for name in node_names {
+        harness.supervisor.restart_node(name).unwrap();
+    }
+    wait_until(|| run_audit(&data_dir, "verify").is_err());
+    let verify_from = |hash| run_audit(&data_dir, &format!("verify --expect-hash {hash}"));
+    assert_contains(
+        &verify_from(kept_hash).unwrap_err(),
+        "data_dir was rolled back",
+    );
+    sign_file(&harness, "later");
+    assert_contains(
+        &verify_from(read_last_hash(&data_dir)).unwrap(),
+        "note: records are missing",
+    );
+    let export = harness.run_command(
+        "history export --group group-0 --output-directory history",
+        1,
+    );
+    assert_contains(
+        &export.stderr,
+        "no list of signer-0: its audit log is incomplete",
+    );
+}

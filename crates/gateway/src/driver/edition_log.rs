@@ -75,6 +75,10 @@ async fn run_blocking<T: Send + 'static>(
 }
 
 impl EditionLog {
+    pub(super) fn is_ready(&self) -> bool {
+        frostproof_api::find_unreadiness(self.replica.get_status(), &self.reader, self).is_none()
+    }
+
     /// Like [`Replica::read_barrier`], and waits until the load of the committed edition has ended.
     pub async fn read_barrier(&self) -> Result<(), ReadBarrierError> {
         self.replica.read_barrier().await?;

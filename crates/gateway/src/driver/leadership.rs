@@ -52,6 +52,7 @@ pub(super) struct DriverInputs<H> {
     pub(super) local_running_time: LocalRunningTime,
     pub(super) witnesses: Arc<WitnessLinks>,
     pub(super) history: Arc<frostproof_api::HistoryRelay>,
+    pub(super) audit_heads: Arc<super::audit_heads::AuditHeads>,
     pub(super) metrics: Metrics,
     pub(super) hooks: H,
     pub(super) started_at: Instant,
@@ -405,6 +406,7 @@ impl<H: Hooks<Gateway>> LeaderDriver<H> {
 
     fn handle_link_event(&mut self, event: LinkEvent) {
         let Some(event) = (self.inputs.witnesses.filter_event(event))
+            .and_then(|event| self.inputs.audit_heads.filter_event(event))
             .and_then(|event| self.inputs.history.filter_event(event))
         else {
             return;

@@ -2,6 +2,7 @@
 
 mod announced_term;
 mod archive_stores;
+mod audit_heads;
 mod awaited_repairs;
 mod backup;
 mod backup_directory;
@@ -37,7 +38,7 @@ mod witness_links;
 use std::{num::NonZeroUsize, pin::pin, sync::Arc};
 
 use anyhow::Context;
-use frostproof_api::{ApiContext, ApiMetrics, EditionService, HttpConfig};
+use frostproof_api::{ApiContext, ApiMetrics, HttpConfig};
 use frostproof_distribution::{Publisher, Reloads, Subscriber};
 use frostproof_node::{
     ReloadSignal, disable_core_dumps, init_logging, lock_data_directory_with,
@@ -234,6 +235,7 @@ async fn serve(
     ));
     registry.register_collector(Box::new(state_metrics::StateCollector {
         reader: reader.clone(),
+        log: log.clone(),
         status: replica.watch_status(),
         manifest: manifest.subscribe(),
         cluster_view: cluster_view.subscribe(),
@@ -265,8 +267,7 @@ async fn serve(
     let _metrics_server = match config.metrics_listen {
         Some(listen) => {
             let log = log.clone();
-            let is_ready =
-                move || log.replica.get_status().is_ready() && log.get_load_failure().is_none();
+            let is_ready = move || log.is_ready();
             Some(
                 serve_metrics(listen, registry.clone(), is_ready)
                     .await
@@ -312,6 +313,8 @@ async fn serve(
     };
     let api_server = frostproof_api::serve(http_config, api_context).await?;
 
+    let audit_heads = audit_heads::AuditHeads::open(&config.data_dir, manifest.subscribe());
+    tokio::spawn(audit_heads.clone().save_periodically());
     let driver = LeaderDriver::new(DriverInputs {
         node_key: node_key.clone(),
         replica: replica.clone(),
@@ -324,6 +327,7 @@ async fn serve(
         ),
         witnesses: witnesses.clone(),
         history,
+        audit_heads: audit_heads.clone(),
         metrics,
         hooks,
         started_at: tokio::time::Instant::now(),
@@ -381,6 +385,7 @@ async fn serve(
     // Otherwise a command that waits for a repair would keep the replica from stopping.
     drop(repair_guard);
     replica.shutdown().await;
+    audit_heads.save_heads().await;
     Ok(())
 }
 

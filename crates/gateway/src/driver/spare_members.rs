@@ -75,11 +75,12 @@ impl SpareMemberTask {
                 break;
             }
             let outages = tracker.observe_view(&view, started_at.elapsed());
-            // The feed has each exclusion and edition, and each report that was applied.
+            // The feed has each exclusion and edition, and each report that was applied, but no enrollment.
             let reader = self.reader.clone();
             let inputs = (
                 outages.clone(),
                 spawn_blocking(move || reader.read_feed_end()).await??,
+                self.reader.get_enrollment_revision(),
             );
             if last_inputs.as_ref() != Some(&inputs) && self.reader.is_committed_edition(&manifest)
             {
@@ -140,13 +141,10 @@ fn compare_groups(
         let report = outages.create_report(group, excluded_mask, reported_mask, || unenrolled_mask);
         let mask = report
             .as_ref()
-            .map_or(reported_mask, |report| report.unavailable_mask);
+            .map_or(reported_mask, |report| report.unavailable_mask)
+            | unenrolled_mask;
         if !mask.is_empty() {
-            affected_groups.push((
-                count_spare_members(group, mask | unenrolled_mask),
-                group,
-                mask,
-            ));
+            affected_groups.push((count_spare_members(group, mask), group, mask));
         }
         reports.extend(report);
     }
@@ -227,8 +225,7 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "known issue: a member that has not enrolled is not named")]
-    fn known_issue_k53_weakest_groups_omit_members_that_have_not_enrolled() {
+    fn weakest_groups_name_members_that_have_not_enrolled() {
         let mut document = Fixture::new(1, 5, 4, 5).manifest.get_document().clone();
         document.signers[4].enrollment = None;
         let manifest = Arc::new(Manifest::new(document).unwrap());
@@ -238,9 +235,13 @@ mod tests {
         let outages = OutageTracker::new(Duration::ZERO)
             .observe_view(&ClusterView::default(), Duration::from_secs(60));
         let (_, members) = compare_groups(&reader, &manifest, &outages).unwrap();
-        assert!(
-            !members.is_empty(),
-            "known issue: a member that has not enrolled is not named"
+        let (group, signers) = (
+            &manifest.get_ordered_groups()[0],
+            &manifest.get_document().signers,
+        );
+        assert_eq!(
+            members,
+            [(group.get_id().clone(), signers[4].name.clone(), 0)]
         );
     }
 }

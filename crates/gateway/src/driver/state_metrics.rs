@@ -13,11 +13,14 @@ use prometheus_client::{
 };
 use tokio::sync::watch;
 
+use super::edition_log::EditionLog;
+
 /// The values of the label `spare_members`. A group with -1 or fewer cannot sign.
 const SPARE_MEMBER_LABELS: [&str; 7] = ["negative", "0", "1", "2", "3", "4", "5+"];
 
 pub(super) struct StateCollector {
     pub(super) reader: StoreReader,
+    pub(super) log: Arc<EditionLog>,
     pub(super) status: watch::Receiver<Status>,
     pub(super) manifest: watch::Receiver<Arc<Manifest>>,
     pub(super) cluster_view: watch::Receiver<Arc<ClusterView>>,
@@ -72,7 +75,7 @@ impl Collector for StateCollector {
             ("gateway_banned_coordinators", "Coordinators with a proof of equivocation", reader.list_bans().len() as u64),
             ("gateway_boot_gate_open", "1 once this gateway has joined the cluster", status.gate.is_open().into()),
             ("gateway_has_leader", "1 while this gateway knows a leader", status.leader_index.is_some().into()),
-            ("gateway_ready", "1 while /readyz answers 200", status.is_ready().into()),
+            ("gateway_ready", "1 while /readyz answers 200", self.log.is_ready().into()),
             ("gateway_is_leader", "1 while this gateway leads", status.leading_term.is_some().into()),
             ("gateway_is_slow", "1 while this follower is much slower than the other gateways", status.is_slow.into()),
             ("gateway_manifest_serial", "Serial number of the loaded manifest", manifest.get_document().serial),

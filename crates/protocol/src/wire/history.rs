@@ -58,6 +58,12 @@ pub struct HistoryEntry {
     pub subject: String,
 }
 
+/// How a member's cause ends if its queue is full. Release 0.4.0 gives these three causes too, so a
+/// caller recognizes them by their text.
+pub const BUSY_MEMBER_SUFFIX: &str = "other queries are waiting";
+pub const MISSING_LINK_CAUSE: &str = "it is not connected to this gateway";
+pub const CLOSED_LINK_CAUSE: &str = "its link to this gateway has closed";
+
 /// The error is the cause, in words.
 pub type HistoryAnswer = Result<Signed<HistoryPage>, String>;
 

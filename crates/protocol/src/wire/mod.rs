@@ -1,5 +1,6 @@
 //! The messages on the three kinds of link. Each frame holds one Borsh-encoded message.
 
+mod audit_head;
 mod delivery;
 mod dispatch;
 mod history;
@@ -12,6 +13,7 @@ mod witness;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+pub use audit_head::*;
 pub use delivery::WireMessage;
 pub use dispatch::*;
 pub use history::*;

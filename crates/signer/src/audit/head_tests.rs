@@ -5,7 +5,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use frostproof_protocol::{Hash, PublicKey, wire::HistoryQuery};
+use frostproof_protocol::{
+    Hash, PublicKey,
+    wire::{AuditHead, HistoryQuery},
+};
 use tempfile::TempDir;
 
 use super::{
@@ -131,10 +134,59 @@ fn removal_of_the_oldest_segments_is_no_loss() {
     }
 }
 
+fn record_head(directory: &Path, head: LogHead, rollback_count: u64) -> Option<Rollback> {
+    let head = AuditHead {
+        deployment_id: "registry".parse().unwrap(),
+        segment_index: head.segment_index,
+        line_count: head.line_count,
+        hash: head.hash,
+        unix_ms: 1,
+        rollback_count,
+    };
+    record_rollback(directory, &head, 2).unwrap()
+}
+
+#[test]
+fn loss_that_the_chain_shows_and_moved_segments_are_no_rollback() {
+    let (_data_dir, directory) = create_log();
+    let earlier_bytes = fs::read(get_segment_path(&directory, 3)).unwrap();
+    let head = append_record(&directory, 4, false);
+    fs::write(get_segment_path(&directory, 3), earlier_bytes).unwrap();
+    append_record(&directory, 5, false);
+    assert_eq!(record_head(&directory, head, 0), None);
+    for index in 1..=3 {
+        fs::remove_file(get_archive_path(&directory, index)).unwrap();
+    }
+    assert_eq!(record_head(&directory, head, 0), None);
+}
+
+#[test]
+fn each_rollback_is_recorded_once_and_reported_by_every_reader() {
+    let (_data_dir, directory) = create_log();
+    let create_lost_head = |segment_index| LogHead {
+        segment_index,
+        line_count: 2,
+        hash: Hash([segment_index as u8; 32]),
+    };
+    for (rollback_count, segment_index) in [(0, 9), (1, 2)] {
+        let head = create_lost_head(segment_index);
+        let rollback = record_head(&directory, head, rollback_count);
+        assert_eq!(rollback.as_ref().unwrap().lost_hash, head.hash);
+        assert_eq!(record_head(&directory, head, rollback_count), None);
+        assert_eq!(read_log(&directory, drop).unwrap().rollback, rollback);
+        let result = search_log(&directory, &Filter::default(), 1, false);
+        assert_eq!(result.unwrap().rollback, rollback);
+        assert!(!has_history(&directory));
+    }
+    fs::write(directory.join("rollback.json"), "{").unwrap();
+    assert!(read_log(&directory, drop).is_err() && !has_history(&directory));
+}
+
 #[test]
 #[should_panic(expected = "known issue: a rolled-back data_dir shows no loss")]
-fn known_issue_k59_log_that_is_rolled_back_with_its_head_file_verifies() {
+fn known_issue_k59_rollback_of_records_that_no_gateway_has_heard_of_goes_unnoticed() {
     let (data_dir, directory) = create_log();
+    let reported_head = LogHead::read(&directory).unwrap();
     let paths = [
         get_segment_path(&directory, 3),
         data_dir.path().join("audit.head"),
@@ -146,7 +198,8 @@ fn known_issue_k59_log_that_is_rolled_back_with_its_head_file_verifies() {
     }
     append_record(&directory, 5, false);
     assert!(
-        !read_log(&directory, drop).unwrap().lost_ends.is_empty(),
+        record_head(&directory, reported_head, 0).is_some()
+            || !read_log(&directory, drop).unwrap().lost_ends.is_empty(),
         "known issue: a rolled-back data_dir shows no loss"
     );
 }

@@ -9,7 +9,7 @@ use frostproof_protocol::wire::{HISTORY_PAGE_BYTES, HistoryEntry, HistoryPage, H
 use itertools::Itertools;
 
 use super::{
-    AuditError, Event, Record,
+    AuditError, Event, Record, Rollback,
     head::LogHead,
     index::{ExcludedSegments, Index, Query},
     keys::Key,
@@ -27,6 +27,10 @@ const RECORD_COUNT_BITS: u32 = 24;
 pub fn read_history_page(directory: &Path, query: HistoryQuery) -> Result<HistoryPage, AuditError> {
     let recorded_head = LogHead::read(directory);
     let segments = list_live_segments(directory)?;
+    if let Some(rollback) = Rollback::read(directory)?.filter(|rollback| !rollback.is_before_start)
+    {
+        return Err(AuditError::Rollback(rollback));
+    }
     let start_index = query.cursor >> RECORD_COUNT_BITS;
     if query.cursor != 0 && !segments.contains_key(&start_index) {
         return Err(AuditError::Cursor(query.cursor));

@@ -11,7 +11,7 @@ use frostproof_protocol::{Hash, RoundHeader, Signed};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AUDIT_LOG_VERSION, Record,
+    AUDIT_LOG_VERSION, Record, Rollback,
     duplicates::{list_conflicting_files, select_file},
     head::{LogHead, LostEnd},
     segment::{
@@ -50,6 +50,8 @@ pub enum AuditError {
     },
     #[error("{0}")]
     LostEnd(LostEnd),
+    #[error("{0}")]
+    Rollback(Rollback),
 }
 
 /// A record whose position in the chain is verified.
@@ -78,6 +80,9 @@ pub struct LogSummary {
     pub conflicting_paths: Vec<PathBuf>,
     /// Oldest first. The chain is complete only without any.
     pub lost_ends: Vec<LostEnd>,
+    /// The log is complete only without one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rollback: Option<Rollback>,
 }
 
 /// What [`read_segment`] learns beside the entries.
@@ -147,6 +152,7 @@ pub fn read_log(directory: &Path, mut visit: impl FnMut(Entry)) -> Result<LogSum
         torn_tails: Vec::new(),
         conflicting_paths: find_conflicting_paths(directory, &segments)?,
         lost_ends: Vec::new(),
+        rollback: Rollback::read(directory)?,
     };
     let mut previous: Option<(u64, SegmentSummary)> = None;
     for index in segments.into_keys() {

@@ -9,7 +9,7 @@ use std::{
 use frostproof_protocol::{Hash, Name, RequestId};
 
 use super::{
-    AuditError, Entry, Event, Record, TornTail,
+    AuditError, Entry, Event, Record, Rollback, TornTail,
     head::{LogHead, LostEnd},
     index::{INDEX_DIRECTORY, Index, Query},
     keys::Key,
@@ -46,6 +46,7 @@ pub struct SearchResult {
     pub conflicting_paths: Vec<PathBuf>,
     /// Those among the segments that the search reached, oldest first.
     pub lost_ends: Vec<LostEnd>,
+    pub rollback: Option<Rollback>,
     /// Their segments were read instead.
     pub damaged_index_paths: Vec<PathBuf>,
 }
@@ -145,6 +146,7 @@ pub fn search_log(
     let segments = list_live_segments(directory)?;
     let mut result = SearchResult {
         conflicting_paths: find_conflicting_paths(directory, &segments)?,
+        rollback: Rollback::read(directory)?,
         ..SearchResult::default()
     };
     let mut excluded_segments = Default::default();

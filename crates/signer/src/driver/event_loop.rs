@@ -17,7 +17,7 @@ use frostproof_distribution::Subscriber;
 use frostproof_node::{EncodedMessage, LinkTable, PeerEvent, PreciseTimer, VmGeneration, Witness};
 use frostproof_protocol::{
     Manifest, PublicKey,
-    wire::{HistoryMessage, decode_message},
+    wire::{AuditHeadMessage, HistoryMessage, decode_message},
 };
 use frostproof_transport::{EventSink, LinkEvent};
 use tokio::{
@@ -28,8 +28,9 @@ use tokio::{
 
 use super::{
     bundle_directory::BundleDirectory, clock::Clock, file_watch::FileWatch,
-    history_responder::HistoryResponder, job_proofs::save_job_proof, policy_hook::HookRunner,
-    reply_buffer::ReplyBuffer, storage::Storage, worker_pools::WorkerPools,
+    head_reporter::HeadReporter, history_responder::HistoryResponder, job_proofs::save_job_proof,
+    policy_hook::HookRunner, reply_buffer::ReplyBuffer, storage::Storage,
+    worker_pools::WorkerPools,
 };
 use crate::{Incoming, Keyring, Metrics, Outgoing, Output, Policy, Signer, Time};
 
@@ -47,6 +48,7 @@ pub(super) struct Environment {
     /// Holds the proofs of CI jobs.
     pub job_directory: PathBuf,
     pub storage: Storage,
+    pub heads: Arc<HeadReporter>,
     pub vm_generation: VmGeneration,
     pub approvals_watch: FileWatch,
     pub worker_pools: WorkerPools,
@@ -194,6 +196,7 @@ impl State {
             .poll_synced_batch_number(&self.waker);
         if batch_number != self.synced_batch_number {
             self.synced_batch_number = batch_number;
+            self.environment.heads.handle_sync();
             self.signer.handle_audit_log_synced(now, batch_number);
             self.perform_outputs();
         }
@@ -278,6 +281,12 @@ impl State {
                         id,
                         query,
                     );
+                }
+                (None, Some(link))
+                    if let Some(AuditHeadMessage::Stored(head)) =
+                        AuditHeadMessage::decode_frame(frame) =>
+                {
+                    return self.environment.heads.handle_stored_head(link, head);
                 }
                 _ => decode_message(frame).map(Incoming::Gateway),
             },

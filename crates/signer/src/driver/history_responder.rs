@@ -1,38 +1,57 @@
 //! Answers the gateways' queries for this member's list of signed statements, one at a time and on a
-//! thread of low priority, so that signing does not wait for them.
+//! thread of low priority, so that signing does not wait for them. The groups take turns.
 
-use std::{path::PathBuf, sync::Arc, thread};
+use std::{
+    collections::HashMap,
+    path::PathBuf,
+    sync::{Arc, Weak},
+    thread,
+    time::Instant,
+};
 
 use frostproof_protocol::{
-    Signed, SigningKey,
-    wire::{HistoryAnswer, HistoryMessage, HistoryQuery, encode_message},
+    Hash, Signed, SigningKey,
+    wire::{
+        BUSY_MEMBER_SUFFIX, HISTORY_ANSWER_TIMEOUT, HistoryAnswer, HistoryMessage, HistoryQuery,
+        encode_message,
+    },
 };
 use frostproof_transport::Link;
 use tokio::sync::{Mutex, Semaphore, oneshot};
 
-use super::priority::yield_to_other_threads;
+use super::{head_reporter::HeadReporter, priority::yield_to_other_threads};
 use crate::{
     Keyring,
     audit::{AuditError, read_history_page},
 };
 
-const MAX_QUEUED_QUERY_COUNT: usize = 16;
+const MAX_QUEUED_QUERY_COUNT: usize = 1024;
+const MAX_QUERY_COUNT_PER_GROUP: usize = 16;
 const NICE_INCREMENT: i32 = 10;
 
 pub(super) struct HistoryResponder {
     audit_directory: PathBuf,
     operator_key: SigningKey,
     queue_permits: Arc<Semaphore>,
+    /// By descriptor hash. Each query holds a reference, and only the lock's holder waits for `thread_lock`.
+    group_locks: std::sync::Mutex<HashMap<Hash, Weak<Mutex<()>>>>,
     thread_lock: Mutex<()>,
+    heads: Arc<HeadReporter>,
 }
 
 impl HistoryResponder {
-    pub fn new(audit_directory: PathBuf, operator_key: SigningKey) -> Arc<Self> {
+    pub fn new(
+        audit_directory: PathBuf,
+        operator_key: SigningKey,
+        heads: Arc<HeadReporter>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             audit_directory,
             operator_key,
             queue_permits: Arc::new(Semaphore::new(MAX_QUEUED_QUERY_COUNT)),
+            group_locks: Default::default(),
             thread_lock: Mutex::default(),
+            heads,
         })
     }
 
@@ -47,13 +66,21 @@ impl HistoryResponder {
             let cause = "its manifest or its approvals lack this group".to_owned();
             return send_answer(&link, id, &Err(cause));
         }
-        let Ok(permit) = self.queue_permits.clone().try_acquire_owned() else {
-            let cause = format!("{MAX_QUEUED_QUERY_COUNT} other queries are waiting");
+        let permit = self.queue_permits.clone().try_acquire_owned().ok();
+        let Some((permit, group_lock)) = permit.zip(self.join_group_queue(query.descriptor_hash))
+        else {
+            let cause = format!("too many {BUSY_MEMBER_SUFFIX}");
             return send_answer(&link, id, &Err(cause));
         };
-        let responder = self.clone();
+        let (responder, received_at) = (self.clone(), Instant::now());
         tokio::spawn(async move {
-            let _guards = (permit, responder.thread_lock.lock().await);
+            let _group_guards = (permit, group_lock.lock().await);
+            let _thread_guard = responder.thread_lock.lock().await;
+            // The gateway's head precedes its queries, and may show that the log is incomplete.
+            responder.heads.wait_for_checks().await;
+            if received_at.elapsed() > HISTORY_ANSWER_TIMEOUT {
+                return;
+            }
             // The thread ends with the query, so an idle signer has none. Its end drops the sender.
             let (sender, receiver) = oneshot::channel::<()>();
             let responder = responder.clone();
@@ -68,6 +95,16 @@ impl HistoryResponder {
             }
             let _ = receiver.await;
         });
+    }
+
+    /// Returns `None` if the group's queue is full.
+    fn join_group_queue(&self, descriptor_hash: Hash) -> Option<Arc<Mutex<()>>> {
+        let mut locks = self.group_locks.lock().expect("no holder panics");
+        locks.retain(|_, lock| lock.strong_count() > 0);
+        let entry = locks.entry(descriptor_hash).or_default();
+        let lock = entry.upgrade().unwrap_or_default();
+        *entry = Arc::downgrade(&lock);
+        (Arc::strong_count(&lock) <= MAX_QUERY_COUNT_PER_GROUP).then_some(lock)
     }
 
     /// The answer has no local path.

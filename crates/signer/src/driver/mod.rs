@@ -7,6 +7,7 @@ mod bundle_directory;
 mod clock;
 mod event_loop;
 mod file_watch;
+mod head_reporter;
 mod header_file;
 mod heap;
 mod history_responder;
@@ -42,6 +43,7 @@ use self::{
     bundle_directory::BundleDirectory,
     event_loop::{Environment, EventLoop},
     file_watch::FileWatch,
+    head_reporter::HeadReporter,
     history_responder::HistoryResponder,
     keyring_loader::{KeyringLoader, ReloadCause},
     policy_hook::HookRunner,
@@ -116,9 +118,15 @@ async fn serve(
         None => thread::available_parallelism()?.get(),
     };
     let identity = Identity::new(&keyring.operator_key);
+    let heads = HeadReporter::start(
+        config.data_dir.join(AUDIT_DIRECTORY),
+        manifest.get_document().deployment_id.clone(),
+        keyring.operator_key.clone(),
+    );
     let history = HistoryResponder::new(
         config.data_dir.join(AUDIT_DIRECTORY),
         keyring.operator_key.clone(),
+        heads.clone(),
     );
     let connector = hooks.get_connector();
     tracing::info!(%operator_key, group_count = keyring.memberships.len(), "signer started");
@@ -169,6 +177,7 @@ async fn serve(
         history,
         bundles,
         storage: storage.clone(),
+        heads,
         vm_generation,
         approvals_watch,
         job_directory: config.data_dir.join("jobs"),

@@ -4,7 +4,7 @@
 //! wait here briefly, apart from all others. Without an approved publisher, this part does nothing.
 
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -65,6 +65,8 @@ pub(super) struct JobTokens {
     unsaved_proofs: Vec<Output>,
     /// Limits the log of rejected tokens.
     next_warning_at: Duration,
+    /// Requesters that were approved as plain keys, and for which a gateway has sent a job's token.
+    keys_without_rule: BTreeSet<PublicKey>,
 }
 
 impl JobTokens {
@@ -77,6 +79,11 @@ impl JobTokens {
                 .collect(),
         );
         self.retain_jobs(|job| keyring.publishers.contains_key(&job.summary.publisher_key));
+        self.keys_without_rule.retain(|key| keyring.lacks_rule(key));
+    }
+
+    pub fn get_keys_without_rule(&self) -> &BTreeSet<PublicKey> {
+        &self.keys_without_rule
     }
 
     /// Returns the jobs whose authorizations are valid at `unix_ms`.
@@ -274,6 +281,14 @@ impl Signer {
                 }
             }
             Err(error) => {
+                if self.keyring.lacks_rule(&token.publisher_key)
+                    && self
+                        .job_tokens
+                        .keys_without_rule
+                        .insert(token.publisher_key)
+                {
+                    self.update_gauges();
+                }
                 if now >= self.job_tokens.next_warning_at {
                     self.job_tokens.next_warning_at = now + WAIT_TIMEOUT;
                     let (publisher_key, cause) = (token.publisher_key, error.to_string());

@@ -545,7 +545,9 @@ impl Signer {
         let metrics = &self.metrics;
         let serial = self.keyring.manifest.get_document().serial;
         metrics.manifest_serial.set(serial.cast_signed());
-        (metrics.unapproved_groups).set(self.keyring.unapproved_groups.len() as i64);
+        let keys_without_rule = self.job_tokens.get_keys_without_rule();
+        (metrics.unapproved_groups)
+            .set(self.keyring.count_unapproved_groups(keys_without_rule) as i64);
         metrics.connected_coordinators.set(self.links.len() as i64);
         metrics.banned_coordinators.set(self.bans.len() as i64);
         metrics.ready.set(self.is_ready().into());

@@ -355,17 +355,14 @@ fn proofs_count_against_the_audit_quota() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a missing rule is not reported")]
-fn known_issue_k52_signer_that_lacks_a_publishers_rule_reports_nothing_to_approve() {
+fn signer_that_lacks_a_publishers_rule_reports_its_group_until_it_is_approved() {
     let (mut harness, job_key) = (start_with_policy(""), create_job_key(1));
     load_publisher(&mut harness, false, "");
     send_token(&mut harness, &job_key, 0);
     let reply = send_job_request(&mut harness, &job_key).unwrap();
     assert_declined(&reply, DeclineReason::Unauthorized);
     harness.advance_time(Duration::from_secs(1));
-    assert_eq!(
-        harness.metrics.unapproved_groups.get(),
-        1,
-        "known issue: a missing rule is not reported"
-    );
+    assert_eq!(harness.metrics.unapproved_groups.get(), 1);
+    load_publisher(&mut harness, true, "");
+    assert_eq!(harness.metrics.unapproved_groups.get(), 0);
 }

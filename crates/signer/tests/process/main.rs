@@ -1,5 +1,6 @@
 //! The driver, in a process of its own.
 
+mod audit_heads;
 mod audit_sync;
 mod benchmark;
 mod cluster;

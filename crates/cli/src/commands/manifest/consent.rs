@@ -1,7 +1,7 @@
 //! Shows changes to a signer's approvals in plain words, and asks its operator to confirm them.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{self, IsTerminal},
     path::Path,
 };
@@ -68,6 +68,9 @@ impl Consent {
                 .iter_mut()
                 .for_each(|review| review.add_rules(rules));
         }
+        if self.publishers.is_none() {
+            print_plain_requesters(&reviews);
+        }
         reviews.retain(|review| review.has_changes() || is_enrolling && review.is_new_group);
         reviews.iter().for_each(print_review);
         reviews
@@ -127,6 +130,29 @@ fn check_withdrawal_serial(
 
 pub fn describe_skipped_group(id: &Name) -> String {
     format!("Group {id} is declined. To accept it, run `manifest enroll --join-group {id}`.")
+}
+
+/// The manifest does not say which requesters are trusted publishers.
+fn print_plain_requesters(reviews: &[Review]) {
+    const MAX_NAME_COUNT: usize = 5;
+    let requesters = reviews.iter().flat_map(|review| {
+        (review
+            .honoured
+            .requesters
+            .iter()
+            .chain(&review.added.requesters))
+        .filter(|requester| {
+            !review.gateways.contains(requester) && !review.known_rules.contains_key(&requester.key)
+        })
+    });
+    let names = BTreeSet::from_iter(requesters.map(|requester| &*requester.name));
+    if !names.is_empty() {
+        eprintln!(
+            "note: {} requester(s) count as plain keys, such as {}. If one is a CI job's identity, the signer declines its jobs until you run `frostproof manifest approve --publishers FILE`.",
+            names.len(),
+            Vec::from_iter(names.into_iter().take(MAX_NAME_COUNT)).join(", ")
+        );
+    }
 }
 
 fn print_publisher(Requester { name, key }: &Requester, rule: &PublisherRule) {

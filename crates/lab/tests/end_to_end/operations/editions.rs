@@ -473,8 +473,7 @@ async fn restarted_coordinator_reports_its_serial_to_every_gateway() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the gauge of an unready gateway is 1")]
-async fn known_issue_k51_gateway_that_cannot_verify_the_edition_exports_that_it_is_ready() {
+async fn gateway_that_cannot_verify_the_edition_exports_that_it_is_not_ready() {
     let cluster = TestCluster::start(json!([])).await;
     let config = &cluster.cluster.get_node("gateway-2").unwrap().config;
     fs::remove_file(config.with_file_name("registry.pub")).unwrap();
@@ -508,8 +507,5 @@ async fn known_issue_k51_gateway_that_cannot_verify_the_edition_exports_that_it_
     let is_gauge_set = wait_until("the gateway is not ready", observe_gauge)
         .await
         .unwrap();
-    assert!(
-        !is_gauge_set,
-        "known issue: the gauge of an unready gateway is 1"
-    );
+    assert!(!is_gauge_set, "the gauge of an unready gateway is 1");
 }
