@@ -89,6 +89,14 @@ impl<Key: Copy + Ord, Class: Ord> CircuitBreaker<Key, Class> {
         })
     }
 
+    /// Releases up to `count` items of `class`.
+    pub fn release_oldest(&mut self, class: &Class, count: usize) -> Vec<Key> {
+        let suspended_keys = (self.suspended.get(class).into_iter()).flat_map(|items| &items.keys);
+        let keys = Vec::from_iter(suspended_keys.take(count).copied());
+        keys.iter().for_each(|key| self.remove_item(*key));
+        keys
+    }
+
     pub fn suspend_item(&mut self, key: Key, class: Class, is_tried: bool) {
         let items = self.suspended.entry(class).or_insert(SuspendedItems {
             keys: BTreeSet::new(),

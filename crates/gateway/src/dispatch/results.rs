@@ -10,7 +10,8 @@ use frostproof_protocol::{
 use frostproof_store::{Command, RequestResult};
 
 use super::{
-    CoordinatorIndex, DispatchState, Dispatcher, SignatureCheck, SignatureVerdict, Timer,
+    CoordinatorIndex, DispatchState, Dispatcher, SignatureCheck, SignatureVerdict, TURN_SIZE,
+    Timer,
     backfill_window::LiveSample,
     groups::{GroupIndex, compute_transfer_time},
     signature_checks::Answer,
@@ -120,6 +121,8 @@ impl Dispatcher {
             pending.was_suspended,
         );
         let terms = get_terms(pending);
+        let has_awaited_members = (pending.find_dispatch(index))
+            .is_some_and(|record| record.get_state() == DispatchState::Blocked);
         if let Some(timed_from) = pending
             .find_dispatch(index)
             .and_then(|record| record.timed_from)
@@ -158,12 +161,15 @@ impl Dispatcher {
         group.working_coordinator = Some(index);
         group.last_signed_at = Some(now);
         let released_keys = group.breaker.record_success(key, &terms, was_suspended);
+        // Members that have returned end a failure that all requests shared.
+        let oldest_count = TURN_SIZE * usize::from(was_suspended && has_awaited_members);
+        let oldest_keys = group.breaker.release_oldest(&terms, oldest_count);
         let waiting_keys = group.tried_terms.list_waiting_keys();
         group.clear_failures();
         if released_keys[0].is_some() {
             (self.timers).advance(Timer::Probe(group_index), now + group.breaker.get_backoff());
         }
-        for key in released_keys.into_iter().flatten().chain(waiting_keys) {
+        for key in (released_keys.into_iter().flatten().chain(oldest_keys)).chain(waiting_keys) {
             self.resume_request(context, key.id);
         }
         answer.result.attempts.truncate(MAX_ATTEMPT_SUMMARY_COUNT);

@@ -467,6 +467,46 @@ fn probes_reach_every_coordinator_while_their_group_has_other_traffic() {
 }
 
 #[test]
+fn signature_of_a_kept_probe_releases_a_turn_of_the_oldest_requests() {
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    let mut document = harness.manifest.get_document().clone();
+    document.serial += 1;
+    frostproof_evidence::fixture::enroll_signers(&mut document);
+    harness.manifest = Manifest::new(document).unwrap().into();
+    harness.gateway.handle_manifest(harness.manifest.clone());
+    let ids = Vec::from_iter(
+        (0..100).map(|index| harness.submit_request("group-1", &index.to_string(), NO_DEADLINE)),
+    );
+    let mut open_dispatches = Vec::new();
+    // This ends between two probes.
+    model.run(&mut harness, 1800, |key, dispatch| {
+        open_dispatches.push((key, dispatch.clone()));
+        Reply::SixMembersAreOffline
+    });
+    for output in &harness.outputs {
+        if let frostproof_gateway::Output::SendToCoordinator(key, message) = output
+            && let GatewayToCoordinator::Cancel { request_id } = message
+        {
+            let index = (open_dispatches.iter())
+                .position(|item| (item.0, item.1.request_id) == (*key, *request_id));
+            open_dispatches.remove(index.unwrap());
+        }
+    }
+    let probe = &open_dispatches[0];
+    harness.return_signature(probe);
+    let is_kept = |id: &RequestId| open_dispatches.iter().any(|item| item.1.request_id == *id);
+    for id in ids[..16].iter().filter(|id| !is_kept(id)) {
+        assert!(
+            harness
+                .dispatches
+                .iter()
+                .any(|item| item.1.request_id == *id)
+        );
+    }
+    assert!(harness.dispatches.len() <= 18);
+}
+
+#[test]
 fn one_coordinator_keeps_the_probe_of_a_group_whose_members_are_offline() {
     for (reply, expected_count) in [
         (Reply::SixMembersAreOffline, 1),
