@@ -24,6 +24,7 @@ const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(100);
 const SIGNER_SYNC_INTERVAL_FACTOR: u32 = 20;
 /// Linux writes a file back after this long anyway.
 const MAX_SYNC_INTERVAL: Duration = Duration::from_secs(30);
+const CONGESTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Witness(Arc<Mutex<State>>);
 
@@ -31,8 +32,9 @@ struct State {
     checkpoints: CheckpointSet,
     /// `None` during a write, and until the next may start.
     files: Option<CheckpointFiles>,
-    /// The time between the starts of two syncs, as a multiple of the first one's duration.
-    sync_interval_factor: u32,
+    /// Set in a signer, whose shares wait for the same disk.
+    is_disk_congested: Option<Box<dyn Fn() -> bool + Send>>,
+    last_sync_at: Instant,
     /// Until then, checkpoints are written but not synced.
     next_sync_at: Instant,
     has_sync_timer: bool,
@@ -43,29 +45,52 @@ struct State {
     confirmations: BTreeMap<LinkId, WitnessMessage>,
 }
 
+impl State {
+    /// Otherwise `next_sync_at` is later than `now`.
+    fn check_sync_due(&mut self, now: Instant) -> bool {
+        if now >= self.next_sync_at
+            && now < self.last_sync_at + MAX_SYNC_INTERVAL
+            && (self.is_disk_congested.as_ref()).is_some_and(|is_congested| is_congested())
+        {
+            self.next_sync_at = now + CONGESTION_CHECK_INTERVAL;
+        }
+        now >= self.next_sync_at
+    }
+
+    fn record_sync(&mut self, started_at: Instant) {
+        self.last_sync_at = started_at;
+        if self.is_disk_congested.is_some() {
+            let interval = started_at.elapsed() * SIGNER_SYNC_INTERVAL_FACTOR;
+            self.next_sync_at = started_at + interval.min(MAX_SYNC_INTERVAL);
+        }
+    }
+}
+
 impl Witness {
     /// Blocks.
     pub fn open(data_dir: &Path) -> Self {
-        Self::open_with_factor(data_dir, 1)
-    }
-
-    /// Like [`Self::open`], but syncs rarely while the disk is slow.
-    pub fn open_for_signer(data_dir: &Path) -> Self {
-        Self::open_with_factor(data_dir, SIGNER_SYNC_INTERVAL_FACTOR)
-    }
-
-    fn open_with_factor(data_dir: &Path, sync_interval_factor: u32) -> Self {
         let (files, checkpoints) = CheckpointFiles::open(data_dir);
         Self(Arc::new(Mutex::new(State {
             checkpoints,
             files: Some(files),
-            sync_interval_factor,
+            is_disk_congested: None,
+            last_sync_at: Instant::now(),
             next_sync_at: Instant::now(),
             has_sync_timer: false,
             needs_write: false,
             gateway_links: BTreeMap::new(),
             confirmations: BTreeMap::new(),
         })))
+    }
+
+    /// Like [`Self::open`], but syncs rarely while its own syncs are slow, or `is_disk_congested` holds.
+    pub fn open_for_signer(
+        data_dir: &Path,
+        is_disk_congested: impl Fn() -> bool + Send + 'static,
+    ) -> Self {
+        let witness = Self::open(data_dir);
+        lock_state(&witness.0).is_disk_congested = Some(Box::new(is_disk_congested));
+        witness
     }
 
     /// Observes an event of a dialed link, and returns it unless it is a checkpoint.
@@ -131,7 +156,7 @@ fn write_checkpoints(shared: &Arc<Mutex<State>>, mut files: CheckpointFiles) {
     let mut state = lock_state(shared);
     while mem::take(&mut state.needs_write) && !state.confirmations.is_empty() {
         let started_at = Instant::now();
-        let is_sync_due = started_at >= state.next_sync_at;
+        let is_sync_due = state.check_sync_due(started_at);
         let confirmations = is_sync_due.then(|| mem::take(&mut state.confirmations));
         let checkpoints = state.checkpoints.clone();
         drop(state);
@@ -144,8 +169,7 @@ fn write_checkpoints(shared: &Arc<Mutex<State>>, mut files: CheckpointFiles) {
         }
         state = lock_state(shared);
         if is_sync_due {
-            let interval = started_at.elapsed() * state.sync_interval_factor;
-            state.next_sync_at = started_at + interval.min(MAX_SYNC_INTERVAL);
+            state.record_sync(started_at);
         } else if !mem::replace(&mut state.has_sync_timer, true) {
             tokio::spawn(start_write_at(shared.clone(), state.next_sync_at));
         }
@@ -171,4 +195,22 @@ async fn start_write_at(shared: Arc<Mutex<State>>, deadline: Instant) {
 
 fn lock_state(state: &Mutex<State>) -> MutexGuard<'_, State> {
     state.lock().expect("no holder panics")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn congested_disk_defers_a_sync_for_a_limited_time() {
+        let directory = tempfile::tempdir().unwrap();
+        for is_congested in [false, true] {
+            let witness = Witness::open_for_signer(directory.path(), move || is_congested);
+            let mut state = lock_state(&witness.0);
+            let opened_at = state.next_sync_at;
+            state.last_sync_at = opened_at;
+            assert_eq!(state.check_sync_due(opened_at), !is_congested);
+            assert!(state.check_sync_due(opened_at + MAX_SYNC_INTERVAL));
+        }
+    }
 }

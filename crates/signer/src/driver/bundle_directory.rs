@@ -7,6 +7,7 @@ use std::{
     fs,
     path::Path,
     sync::Arc,
+    time::Instant,
 };
 
 use anyhow::Context;
@@ -15,13 +16,14 @@ use frostproof_protocol::{Evidence, Hash};
 use frostproof_provision::files::{Access, read_file, replace_file};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use super::storage::Storage;
 use crate::{BundleOperation, ExcludedMember};
 
 /// Bounds the messages that wait for a blocked disk.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 
 pub(super) struct BundleDirectory {
-    operations: mpsc::UnboundedSender<(BundleOperation, OwnedSemaphorePermit)>,
+    operations: mpsc::UnboundedSender<(BundleOperation, Instant, OwnedSemaphorePermit)>,
     free_bytes: Arc<Semaphore>,
 }
 
@@ -29,6 +31,7 @@ impl BundleDirectory {
     /// Also returns the evidence ids of the stored bundles, and the verified exclusions.
     pub fn open(
         data_dir: &Path,
+        storage: Storage,
         bundle_sender: mpsc::Sender<Evidence>,
     ) -> (Self, BTreeSet<Hash>, BTreeMap<Hash, ExcludedMember>) {
         let directory: Arc<Path> = data_dir.join("bundles").into();
@@ -44,7 +47,10 @@ impl BundleDirectory {
         }
         let (operations, mut receiver) = mpsc::unbounded_channel();
         tokio::spawn(async move {
-            while let Some((operation, _permit)) = receiver.recv().await {
+            while let Some((operation, queued_at, _permit)) = receiver.recv().await {
+                if matches!(operation, BundleOperation::Save(..)) {
+                    storage.wait_for_free_disk(queued_at).await;
+                }
                 let directory = directory.clone();
                 match tokio::task::spawn_blocking(move || run_operation(&directory, operation))
                     .await?
@@ -83,7 +89,11 @@ impl BundleDirectory {
             .free_bytes
             .clone()
             .try_acquire_many_owned(size_bytes as u32);
-        if !permit.is_ok_and(|permit| self.operations.send((operation, permit)).is_ok()) {
+        if !permit.is_ok_and(|permit| {
+            self.operations
+                .send((operation, Instant::now(), permit))
+                .is_ok()
+        }) {
             tracing::warn!("cannot access a stored bundle: the disk is blocked");
         }
     }
@@ -128,7 +138,7 @@ fn run_operation(directory: &Path, operation: BundleOperation) -> anyhow::Result
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{super::storage::tests::start_storage, *};
 
     #[tokio::test]
     async fn next_process_finds_the_verified_exclusions() {
@@ -142,8 +152,10 @@ mod tests {
             BundleOperation::MarkVerified(evidence_id, member),
         )
         .unwrap();
+        let storage = start_storage(data_dir.path());
+        storage.stop();
         let (_, evidence_ids, exclusions) =
-            BundleDirectory::open(data_dir.path(), mpsc::channel(1).0);
+            BundleDirectory::open(data_dir.path(), storage, mpsc::channel(1).0);
         assert_eq!(evidence_ids, [evidence_id].into());
         assert_eq!(exclusions, [(evidence_id, member)].into());
     }

@@ -132,7 +132,7 @@ async fn serve(
     tracing::info!(%operator_key, group_count = keyring.memberships.len(), "signer started");
     let (bundle_sender, mut loaded_bundles) = mpsc::channel(1);
     let (bundles, stored_evidence_ids, verified_exclusions) =
-        BundleDirectory::open(&config.data_dir, bundle_sender);
+        BundleDirectory::open(&config.data_dir, storage.clone(), bundle_sender);
     // The storage thread fails on the same error, so the signer declines all rounds while it lasts.
     let mut stored_headers = header_file::read_headers(&config.data_dir).unwrap_or_else(|error| {
         tracing::error!(data_dir = %config.data_dir.display(), %error, "cannot read the stored round headers");
@@ -173,7 +173,10 @@ async fn serve(
             operator_key,
             EnrollmentFile::get_uploaded_path(&config.key_file, &config.get_approvals_path()),
         ),
-        witness: Witness::open_for_signer(&config.data_dir),
+        witness: Witness::open_for_signer(&config.data_dir, {
+            let storage = storage.clone();
+            move || storage.is_congested()
+        }),
         history,
         bundles,
         storage: storage.clone(),

@@ -35,6 +35,11 @@ const EVIDENCE_DIRECTORY: &str = "evidence";
 /// The log counts as blocked while a write has been outstanding for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// From a sync this long until `CONGESTION_HOLD_TIME` after it, files that no share needs are not saved.
+const CONGESTED_SYNC_TIME: Duration = Duration::from_millis(100);
+const CONGESTION_HOLD_TIME: Duration = Duration::from_secs(1);
+/// Such a file waits at most this long.
+const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(30);
 /// The free space is measured after a write, at most this often.
 const DISK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The log counts as blocked from this many queued records, so rounds add no more.
@@ -54,6 +59,8 @@ struct Batch {
     number: u64,
     /// File name and contents. The state machine emits at most two per group.
     evidence_files: Vec<(String, String)>,
+    /// Set while `evidence_files` wait for a congested disk.
+    deferred_since: Option<Instant>,
 }
 
 impl Batch {
@@ -85,6 +92,8 @@ struct State {
     free_disk_bytes: Option<u64>,
     /// The last sync was too short to need the standby thread.
     is_disk_fast: bool,
+    /// The end of the last sync that took `CONGESTED_SYNC_TIME`.
+    congested_at: Option<Instant>,
     /// Of earlier processes, while only the audit log holds them.
     recovered_headers: Vec<Signed<RoundHeader>>,
     /// The log is to be opened or extended, or the buffered headers synced.
@@ -92,6 +101,13 @@ struct State {
     has_failed: bool,
     is_stopping: bool,
     has_stopped: bool,
+}
+
+impl State {
+    fn is_congested(&self, now: Instant) -> bool {
+        (self.congested_at).is_some_and(|time| now < time + CONGESTION_HOLD_TIME)
+            || (self.busy_since).is_some_and(|since| now >= since + CONGESTED_SYNC_TIME)
+    }
 }
 
 struct Shared {
@@ -163,6 +179,18 @@ impl Storage {
         !state.has_failed
             && state.queued.get_record_count() < MAX_QUEUED_RECORD_COUNT
             && (state.busy_since).is_none_or(|since| now < since + STALL_TIMEOUT)
+    }
+
+    /// Returns whether shares wait long for the disk, so that any further sync would delay them.
+    pub fn is_congested(&self) -> bool {
+        self.0.lock_state().is_congested(Instant::now())
+    }
+
+    /// Call it before saving a file that no share needs, and that has waited since `queued_at`.
+    pub async fn wait_for_free_disk(&self, queued_at: Instant) {
+        while self.is_congested() && queued_at.elapsed() < MAX_DEFERRAL_TIME {
+            tokio::time::sleep(CONGESTED_SYNC_TIME).await;
+        }
     }
 
     /// Returns the headers that the header file should have, if it could not be written.
@@ -262,18 +290,23 @@ fn is_buffer_full(header_file: &HeaderFile) -> bool {
 
 impl Shared {
     fn run_thread(&self) {
+        let mut timeout = Duration::MAX;
         loop {
             let is_idle = |state: &mut State| {
                 state.queued.is_empty()
                     && !(state.has_failed || state.needs_space || state.is_stopping)
             };
-            let is_stopping = (self.changed.wait_while(self.lock_state(), is_idle))
+            let is_stopping =
+                (self
+                    .changed
+                    .wait_timeout_while(self.lock_state(), timeout, is_idle))
                 .expect("storage lock is poisoned")
+                .0
                 .is_stopping;
-            let is_written = self.write_queued(
-                &mut self.files.lock().expect("no write has panicked"),
-                false,
-            );
+            let mut files = self.files.lock().expect("no write has panicked");
+            let is_written = self.write_queued(&mut files, false);
+            timeout = (files.batch.deferred_since).map_or(Duration::MAX, |_| CONGESTION_HOLD_TIME);
+            drop(files);
             self.update_state(|state| state.has_stopped = is_stopping);
             if is_stopping {
                 return;
@@ -412,7 +445,11 @@ impl Shared {
         state.synced_batch_number = files.batch.number;
         if needs_sync {
             state.is_disk_fast = started_at.elapsed() < TAKEOVER_DELAY;
+            if started_at.elapsed() >= CONGESTED_SYNC_TIME {
+                state.congested_at = Some(Instant::now());
+            }
         }
+        let can_defer_files = state.is_congested(Instant::now()) && !state.is_stopping;
         let is_disk_free = state.is_disk_fast && state.queued.is_empty();
         drop(state);
         self.wake_signer();
@@ -436,6 +473,13 @@ impl Shared {
         }
         files.head_file.write_head(writer.get_head());
         (files.archiver).archive_segments_before(writer.get_segment_index());
+        if can_defer_files && !files.batch.evidence_files.is_empty() {
+            let deferred_since = files.batch.deferred_since.get_or_insert_with(Instant::now);
+            if deferred_since.elapsed() < MAX_DEFERRAL_TIME {
+                return Ok(());
+            }
+        }
+        files.batch.deferred_since = None;
         while let Some((file_name, json)) = files.batch.evidence_files.last() {
             save_evidence_file(&files.data_dir.join(EVIDENCE_DIRECTORY), file_name, json)?;
             files.batch.evidence_files.pop();
@@ -478,7 +522,7 @@ fn save_evidence_file(directory: &Path, file_name: &str, json: &str) -> io::Resu
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::sync::mpsc::channel;
 
     use frostproof_protocol::{BootId, Hash, RoundId, Signature};
@@ -524,7 +568,7 @@ mod tests {
         }
     }
 
-    fn start_storage(data_dir: &Path) -> Storage {
+    pub fn start_storage(data_dir: &Path) -> Storage {
         let (calls, _) = mpsc::channel(1);
         Storage::start(
             data_dir.to_owned(),
@@ -589,6 +633,43 @@ mod tests {
         storage.stop();
         assert_eq!(storage.poll_synced_batch_number(Waker::noop()), 2);
         assert_eq!(read_counters(directory.path()), [0]);
+    }
+
+    #[test]
+    fn congested_disk_defers_evidence_until_it_is_free_or_the_signer_stops() {
+        for is_stopped in [false, true] {
+            let directory = tempfile::tempdir().unwrap();
+            let storage = start_storage(directory.path());
+            let is_saved = || directory.path().join("evidence/case.json").exists();
+            let mut files = storage.0.files.lock().unwrap();
+            storage.0.lock_state().congested_at = Some(Instant::now() + 100 * STALL_TIMEOUT);
+            storage.save_evidence("case.json".to_owned(), "{}".to_owned());
+            assert!(storage.0.write_queued(&mut files, false));
+            assert!(!is_saved());
+            drop(files);
+            append_statement(&storage, 0);
+            match is_stopped {
+                true => storage.stop(),
+                false => storage.0.lock_state().congested_at = None,
+            }
+            let deadline = Instant::now() + 12 * STALL_TIMEOUT;
+            while !is_saved() {
+                assert!(Instant::now() < deadline, "the evidence is not saved");
+                thread::sleep(Duration::from_millis(10));
+            }
+            storage.stop();
+        }
+    }
+
+    #[tokio::test]
+    async fn congested_disk_defers_other_files_for_a_limited_time() {
+        let directory = tempfile::tempdir().unwrap();
+        let storage = start_storage(directory.path());
+        storage.0.lock_state().congested_at = Some(Instant::now() + 100 * STALL_TIMEOUT);
+        let queued_at = Instant::now() - MAX_DEFERRAL_TIME + CONGESTED_SYNC_TIME;
+        storage.wait_for_free_disk(queued_at).await;
+        assert!(queued_at.elapsed() >= MAX_DEFERRAL_TIME && storage.is_congested());
+        storage.stop();
     }
 
     #[test]
