@@ -34,6 +34,8 @@ pub(super) const MAX_SEGMENT_BYTES: u64 = 16 << 20;
 const RECORDS_PER_WRITE: usize = 64;
 const MIN_PREALLOCATED_BYTES: u64 = 64 << 10;
 const MAX_PREALLOCATED_BYTES: u64 = 1 << 20;
+/// On a busy disk, the padding is extended when it takes fewer writes like the last one.
+const RESERVED_WRITE_COUNT: u64 = 8;
 /// Records wait for these writes. Shorter ones take twice as long in all, and longer ones gain nothing.
 const MAX_PADDING_WRITE_BYTES: u64 = 256 << 10;
 
@@ -46,7 +48,12 @@ pub(crate) struct LogWriter {
     /// The end of the last synced record.
     cursor: Cursor,
     line_count: usize,
+    /// The end of the durable padding.
     allocated_bytes: u64,
+    /// The end of further padding, which the next sync makes durable.
+    unsynced_end_offset: Option<u64>,
+    /// Of the last [`Self::append_records`].
+    last_write_bytes: u64,
     /// The next segment may exist, and continue from `head_hash`.
     is_sealed: bool,
 }
@@ -124,6 +131,8 @@ impl LogWriter {
                     operator_key,
                     segment_index,
                     allocated_bytes: written_bytes,
+                    unsynced_end_offset: None,
+                    last_write_bytes: 0,
                     file,
                     head_hash,
                     cursor: cursor.clone(),
@@ -153,6 +162,8 @@ impl LogWriter {
         if self.is_sealed {
             self.start_next_segment(first_record.unix_ms)?;
         }
+        // A failed sync may drop that padding.
+        let unsynced_end_offset = self.unsynced_end_offset.take();
         let (mut head_hash, mut cursor) = (self.head_hash, self.cursor.clone());
         for chunk in records.chunks(RECORDS_PER_WRITE) {
             let mut bytes = Vec::new();
@@ -166,6 +177,8 @@ impl LogWriter {
             cursor = self.file.write_bytes(&cursor, &bytes)?;
         }
         self.file.sync_data()?;
+        self.allocated_bytes = self.allocated_bytes.max(unsynced_end_offset.unwrap_or(0));
+        self.last_write_bytes = cursor.offset - self.cursor.offset;
         (self.head_hash, self.cursor) = (head_hash, cursor);
         self.line_count += records.len();
         Ok(())
@@ -194,10 +207,25 @@ impl LogWriter {
         self.is_full() || self.allocated_bytes - self.cursor.offset < self.get_extension_bytes() / 4
     }
 
-    /// Returns whether [`Self::reserve_space`] can wait: the remaining padding still takes many records.
-    pub fn can_defer_reservation(&self) -> bool {
-        self.cursor.offset < MAX_SEGMENT_BYTES + MAX_PREALLOCATED_BYTES
-            && self.allocated_bytes - self.cursor.offset >= self.get_extension_bytes() / 16
+    /// Returns whether [`Self::reserve_space`] must run even on a busy disk.
+    pub fn is_overfull(&self) -> bool {
+        self.cursor.offset >= MAX_SEGMENT_BYTES + MAX_PREALLOCATED_BYTES
+    }
+
+    /// Like [`Self::reserve_space`], for a busy disk: it waits until the padding takes only a few more
+    /// writes, leaves its sync to the next one, and starts no segment.
+    pub fn reserve_space_without_sync(&mut self) -> io::Result<()> {
+        let needed_bytes =
+            (RESERVED_WRITE_COUNT * self.last_write_bytes).min(MAX_PREALLOCATED_BYTES);
+        let min_bytes = needed_bytes.max(self.get_extension_bytes() / 16);
+        if self.unsynced_end_offset.is_none()
+            && self.allocated_bytes - self.cursor.offset < min_bytes
+        {
+            let end_offset = self.allocated_bytes + needed_bytes.max(self.get_extension_bytes());
+            self.write_unsynced_padding(&self.cursor, end_offset)?;
+            self.unsynced_end_offset = Some(end_offset);
+        }
+        Ok(())
     }
 
     fn get_extension_bytes(&self) -> u64 {
@@ -217,6 +245,14 @@ impl LogWriter {
     }
 
     fn write_padding(&mut self, start: &Cursor, end_offset: u64) -> io::Result<()> {
+        self.unsynced_end_offset = None;
+        self.write_unsynced_padding(start, end_offset)?;
+        self.file.sync_data()?;
+        self.allocated_bytes = end_offset;
+        Ok(())
+    }
+
+    fn write_unsynced_padding(&self, start: &Cursor, end_offset: u64) -> io::Result<()> {
         let byte_count = (end_offset.saturating_sub(start.offset)).min(MAX_PADDING_WRITE_BYTES);
         let padding = vec![PADDING; byte_count as usize];
         let mut cursor = start.clone();
@@ -224,8 +260,6 @@ impl LogWriter {
             let length = padding.len().min((end_offset - cursor.offset) as usize);
             cursor = self.file.write_bytes(&cursor, &padding[..length])?;
         }
-        self.file.sync_data()?;
-        self.allocated_bytes = end_offset;
         Ok(())
     }
 
@@ -268,6 +302,8 @@ impl LogWriter {
             line_count: 1,
             is_sealed: false,
             allocated_bytes: MIN_PREALLOCATED_BYTES,
+            unsynced_end_offset: None,
+            last_write_bytes: 0,
         })
     }
 }
@@ -293,4 +329,33 @@ fn rewrite_range(file: &File, range: Range<u64>) -> io::Result<()> {
         file.write_all_at(&buffer[..length], offset)?;
     }
     file.sync_data()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{
+        super::{archive_tests::create_record, read_log},
+        *,
+    };
+
+    /// An append that exceeds the durable padding needs a second sync.
+    #[test]
+    fn padding_without_a_sync_of_its_own_stays_ahead_of_growing_writes() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut writer = LogWriter::open(directory.path(), PublicKey([1; 32]), 0).unwrap();
+        let record_counts = [1, 10, 20, 40, 80].into_iter().chain([160; 20]);
+        for record_count in record_counts.clone() {
+            let durable_bytes = writer.allocated_bytes;
+            writer
+                .append_records(&Vec::from_iter((0..record_count).map(create_record)))
+                .unwrap();
+            assert!(writer.cursor.offset + DIRECT_BLOCK_BYTES as u64 <= durable_bytes);
+            let durable_bytes = writer.allocated_bytes;
+            writer.reserve_space_without_sync().unwrap();
+            assert_eq!(writer.allocated_bytes, durable_bytes);
+        }
+        let summary = read_log(directory.path(), drop).unwrap();
+        assert_eq!(summary.record_count as u64, 1 + record_counts.sum::<u64>());
+        assert_eq!(summary.torn_tails, []);
+    }
 }

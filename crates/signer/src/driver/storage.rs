@@ -450,6 +450,8 @@ impl Shared {
             }
         }
         let can_defer_files = state.is_congested(Instant::now()) && !state.is_stopping;
+        // The writes below have their own `STALL_TIMEOUT`.
+        state.busy_since = Some(Instant::now());
         let is_disk_free = state.is_disk_fast && state.queued.is_empty();
         drop(state);
         self.wake_signer();
@@ -460,7 +462,7 @@ impl Shared {
         if is_records_only {
             return Ok(());
         }
-        let reserves_space = is_disk_free || !writer.can_defer_reservation();
+        let reserves_space = is_disk_free || writer.is_overfull();
         // P6: a restart reads the headers of only the last segment.
         if reserves_space && writer.is_full()
             || is_disk_free && is_buffer_full(header_file)
@@ -468,8 +470,9 @@ impl Shared {
         {
             header_file.sync_headers()?;
         }
-        if reserves_space {
-            writer.reserve_space(get_unix_ms())?;
+        match reserves_space {
+            true => writer.reserve_space(get_unix_ms())?,
+            false => writer.reserve_space_without_sync()?,
         }
         files.head_file.write_head(writer.get_head());
         (files.archiver).archive_segments_before(writer.get_segment_index());
