@@ -31,6 +31,7 @@ const FILES: &[(&str, &str)] = embed_files![
     "request.js",
     "requests.js",
     "route.js",
+    "stale_groups.js",
     "state.js",
 ];
 

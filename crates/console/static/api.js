@@ -9,13 +9,15 @@
  * @typedef {{leader: ?string, gateway: ?string, ready: boolean, version: string,
  *   deployment_id: string, manifest_serial: number, signer_count: number, now_unix_ms: number,
  *   signed_request_count: number, refused_request_count: number, pending_request_count: number,
- *   is_counted_from_start: boolean, oldest_pending_unix_ms: ?number, exclusion_count: number, banned_coordinator_count: number,
+ *   is_counted_from_start: boolean, pending_backfill_count: number, backfill_p99_wait_ms: ?number,
+ *   oldest_live_pending_unix_ms: ?number, exclusion_count: number, banned_coordinator_count: number,
  *   signatures_per_second: number, p50_wait_ms: ?number, p99_wait_ms: ?number, max_wait_ms: ?number,
  *   max_wait_period_ms: number, has_leader_report: boolean, has_coordinator_report: boolean,
  *   cluster: {connected_signer_count: number, coordinators: Coordinator[], slow_signers: SlowSigner[],
  *     offline_gateways: Outages, offline_signers: Outages, stalled_groups: Record<string, Outages>}}} Status
  * @typedef {{id: string, threshold: number, key_id: string, formats: string[], retired: boolean,
- *   members: {name: string, organization: string, reason: ?string}[]}} Group
+ *   spare_member_count: number, can_sign: ?boolean, detail: ?string, members: Member[]}} Group
+ * @typedef {{name: string, organization: string, state: string, reason: ?string, since_unix_ms: ?number}} Member
  * @typedef {{group: string, member: string, evidence_id: string, excluded_at_unix_ms: number}} Exclusion
  * @typedef {{coordinator: string, evidence_id: string, banned_at_unix_ms: number}} Ban
  * @typedef {{id: string, group: string, state: "pending" | "signed" | "refused", idempotency_key: ?string,

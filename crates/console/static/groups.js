@@ -1,6 +1,6 @@
 // The list of groups, and one group's members.
 
-/** @import {Outage} from "./api.js" */
+/** @import {Member} from "./api.js" */
 /** @import {View} from "./dom.js" */
 /** @import {GroupState, State} from "./state.js" */
 import {
@@ -24,7 +24,7 @@ function createSpareBadge(group) {
   return group.retired ? createBadge("muted", "retired") : createBadge(className, text);
 }
 
-const describeOutage = (/** @type {Outage} */ { state, reason }) => (reason ? `${state} (${reason})` : state);
+const describeOutage = (/** @type {Member} */ { state, reason }) => (reason ? `${state} (${reason})` : state);
 
 const getSlowNames = (/** @type {State} */ state) => new Set(state.status?.cluster.slow_signers.map(({ name }) => name));
 
@@ -99,6 +99,7 @@ export function createGroupView(state, parameters) {
     updateChildren(root,
       createPanel(group.id, createFieldList([
         ["Spare members", createSpareBadge(group)],
+        ...(group.detail ? /** @type {[string, string][]} */ ([["Cause", group.detail]]) : []),
         ["Threshold", `${group.threshold} of ${group.members.length}`],
         ["Formats", group.formats.join(", ")],
         ["Key id", createSpan("identifier", group.key_id)],

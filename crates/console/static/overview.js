@@ -89,8 +89,8 @@ function createProblemPanel(state) {
     [`${name} is down since `, createTime(outage.since_unix_ms)]);
   if (report && !state.status?.has_coordinator_report) problems.push(["Every coordinator is disconnected or banned"]);
   const groups = state.groups?.filter(({ retired, spareCount }) => !retired && spareCount !== null && spareCount < 0) ?? [];
-  for (const { id, outages, members } of groups.slice(0, PAGE_SIZE)) {
-    problems.push([createLink(id, "groups/detail", { id }), ` cannot sign: ${outages.size} of ${members.length} members are unavailable`]);
+  for (const { id, detail } of groups.slice(0, PAGE_SIZE)) {
+    problems.push([createLink(id, "groups/detail", { id }), ` cannot sign: ${detail}`]);
   }
   if (groups.length > PAGE_SIZE) problems.push([createLink(`${formatCount(groups.length - PAGE_SIZE)} more groups`, "groups", { spare: "-1" })]);
   return problems.length ? createPanel("Problems", ...problems.map((parts) => createBlock("critical", ...parts))) : "";
@@ -99,7 +99,7 @@ function createProblemPanel(state) {
 /** @param {State} state */
 function createTiles(state) {
   const { status } = state;
-  const oldestUnixMs = status?.oldest_pending_unix_ms;
+  const oldestUnixMs = status?.oldest_live_pending_unix_ms;
   const period = status?.is_counted_from_start ? " since this gateway loaded its state" : "";
   /** @type {[string, Content, string][]} */
   const tiles = [
@@ -107,8 +107,9 @@ function createTiles(state) {
       `${formatCount(status?.signed_request_count)} signed, ${formatCount(status?.refused_request_count)} refused${period}`],
     ["Latency p50", formatDuration(status?.p50_wait_ms), `p99 ${formatDuration(status?.p99_wait_ms)}`],
     ["Longest wait", formatDuration(status?.max_wait_ms), `in the last ${formatDuration(status?.max_wait_period_ms)}`],
-    ["Pending", formatCount(status?.pending_request_count),
+    ["Pending", formatCount(status && status.pending_request_count - status.pending_backfill_count),
       `oldest ${formatDuration(oldestUnixMs && Math.max(0, status.now_unix_ms - oldestUnixMs))}`],
+    ["Backfill", formatCount(status?.pending_backfill_count), `waiting, p99 ${formatDuration(status?.backfill_p99_wait_ms)}`],
     ["Signers connected", formatCount(getLeaderReport(state)?.connected_signer_count), `of ${formatCount(status?.signer_count)}`],
     ["Leader", status?.leader ?? "–", `manifest serial ${status?.manifest_serial ?? "–"}`],
   ];

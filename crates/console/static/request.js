@@ -70,7 +70,8 @@ export function createRequestView(_state, parameters) {
         attempts.coordinator
           ? createNote(`${describeRounds(request.attempt_count ?? 0, attempts.items.length)}, as ${attempts.coordinator} reported them. This is not evidence.`)
           : "",
-        createTable(["Start", "Answered", "No answer", "Declined", "Invalid share"], attempts.items.map(createAttemptCells),
+        createTable(["Start", "Answered", "No answer", "Not awaited", "Declined", "Invalid share"],
+          attempts.items.map((attempt) => createAttemptCells(attempt, attempts.items)),
           "Attempts are recorded for signed requests only.")));
     isFinished = request.state !== "pending";
   }
@@ -130,14 +131,20 @@ function createStatementPanel(id, { statement, hash_algorithm, digest_hex, paylo
 
 const decodeBase64 = (/** @type {string} */ text) => Uint8Array.from(atob(text), (byte) => byte.charCodeAt(0));
 
-/** @param {Attempt} attempt */
-function createAttemptCells({ start_offset_ms, selected, silent, declined, invalid }) {
+/**
+ * @param {Attempt} attempt
+ * @param {Attempt[]} attempts All of the request. The signature cut short those that started after a complete one.
+ */
+function createAttemptCells({ start_offset_ms, selected, silent, declined, invalid }, attempts) {
+  const isCutShort = attempts.some((other) =>
+    other.start_offset_ms < start_offset_ms && other.silent.length + other.declined.length + other.invalid.length === 0);
   const answered = selected.filter((name) => ![...silent, ...declined, ...invalid].includes(name));
   const createBadges = (/** @type {string} */ className, /** @type {string[]} */ names) =>
     createSpan("", ...names.map((name) => createBadge(className, name)));
   return [
     `+${formatDuration(start_offset_ms)}`,
-    createBadges("muted", answered), createBadges("warning", silent), createBadges("warning", declined), createBadges("critical", invalid),
+    createBadges("muted", answered), createBadges("warning", isCutShort ? [] : silent), createBadges("muted", isCutShort ? silent : []),
+    createBadges("warning", declined), createBadges("critical", invalid),
   ];
 }
 

@@ -25,6 +25,20 @@ function showQuery(query) {
 }
 
 /**
+ * Returns the API's form of what a user has entered, which may be copied from this page or from `sha256sum`.
+ * @param {string} name
+ * @param {string} value
+ */
+function normalizeField(name, value) {
+  // A release label and a name can begin or end with a space.
+  if (["release", "name", "requester"].includes(name)) return value;
+  const text = value.trim();
+  if (name === "digest") return text.replace(/^[\da-f]{64}$/i, "sha256:$&");
+  if (name !== "since" && name !== "until") return text;
+  return text.replace(/^[\d-]{10}$/, "$&T00:00Z").replace(/^([\d-]{10}) ([\d:.]+) UTC$/, "$1T$2Z");
+}
+
+/**
  * @param {State} _state
  * @param {URLSearchParams} parameters
  * @returns {View}
@@ -47,8 +61,7 @@ export function createRequestsView(_state, parameters) {
   const form = createElement("form", { className: "controls" }, ...fields.map(([, field]) => field), createElement("button", {}, "Search"));
   form.onsubmit = (event) => {
     event.preventDefault();
-    // A release label and a name can begin or end with a space.
-    showQuery(Object.fromEntries(fields.map(([name, { value }]) => [name, ["release", "name", "requester"].includes(name) ? value : value.trim()])));
+    showQuery(Object.fromEntries(fields.map(([name, { value }]) => [name, normalizeField(name, value)])));
   };
 
   const results = createBlock("");
@@ -56,6 +69,7 @@ export function createRequestsView(_state, parameters) {
   let query = {};
   /** @type {?Page} */
   let shownPage = null;
+  let loadedAtUnixMs = 0;
 
   /** @param {URLSearchParams} newParameters */
   function setParameters(newParameters) {
@@ -95,12 +109,14 @@ export function createRequestsView(_state, parameters) {
     }
     if (!isCurrent()) return;
     shownPage = page;
+    if (!previousPage) loadedAtUnixMs = Date.now();
     updateChildren(results,
       createTable(["Id", "Group", "State", "Idempotency key", "Release", "Token name", "Accepted", "Latency", "Attempts"], page.items.map(createCells),
         query.release === query.release.trim() ? "None." : "None. The release that you searched for begins or ends with a space."),
       page.lost_items?.length ? createNote(`Incomplete: the gateways have lost ${formatCount(page.lost_items.length)} requests that may match.`) : "",
       createBlock("controls",
         createElement("button", { onclick: () => showQuery(query) }, "Refresh"),
+        createSpan("muted", "Listed at ", createTime(loadedAtUnixMs)),
         page.next_cursor ? createLink("Older", "requests", { ...query, cursor: page.next_cursor }) : ""));
   }
 

@@ -1,15 +1,20 @@
 // The polled state. Long lists are fetched again only when the status shows that they changed.
 
-/** @import {Ban, Exclusion, Group, Outage, Status} from "./api.js" */
+/** @import {Ban, Exclusion, Group, Member, Status} from "./api.js" */
 import { fetchAllItems, fetchJson } from "./api.js";
+import { listStaleGroups } from "./stale_groups.js";
 
 export const HISTORY_MS = 5 * 60_000;
 /** Their sum is the longest time for which a hung gateway goes unnoticed. */
 export const POLL_INTERVAL_MS = 1500;
 const STATUS_TIMEOUT_MS = 3000;
+/** For more stale groups than this, the whole list is fetched again. */
+const MAX_GROUP_CALL_COUNT = 100;
+/** The status does not show enrollments, so each poll fetches this many of the groups that wait for one. */
+const ENROLLING_GROUP_CALL_COUNT = 10;
 
 /** @typedef {{unixMs: number, rate?: number, p50Ms?: ?number, p99Ms?: ?number}} Sample */
-/** @typedef {Group & {outages: Map<string, Outage>, spareCount: ?number}} GroupState `spareCount` is null if unknown. */
+/** @typedef {Group & {outages: Map<string, Member>, spareCount: ?number}} GroupState `spareCount` is null if unknown, and negative if the group cannot sign. */
 
 /** The field of the status that changes with each list. */
 const VERSION_FIELDS = /** @type {const} */ ({
@@ -26,6 +31,7 @@ export class State {
   /** @type {?Ban[]} Newest first. */ bans = null;
   /** @type {Sample[]} Oldest first, by the browser's clock. */ samples = [];
   /** @type {Map<ListName, {version: number, items: any[]}>} */ #lists = new Map();
+  #enrollingGroupOffset = 0;
 
   async refreshStatus() {
     try {
@@ -53,9 +59,28 @@ export class State {
   /** @param {ListName} name */
   async #fetchList(name) {
     const version = this.status?.[VERSION_FIELDS[name]];
-    if (version === undefined || this.#lists.get(name)?.version === version) return;
+    if (!this.status || version === undefined) return;
+    if (this.#lists.get(name)?.version === version) return name === "groups" ? this.#refreshGroups(this.status) : undefined;
     this.#lists.delete(name);
     this.#lists.set(name, { version, items: await fetchAllItems(name) });
+  }
+
+  /** @param {Status} status */
+  async #refreshGroups(status) {
+    /** @type {Group[]} */
+    const groups = this.#lists.get("groups")?.items ?? [];
+    const stale = new Set(listStaleGroups(groups, this.#lists.get("exclusions")?.items ?? [], status));
+    const enrolling = groups.filter(({ retired, members }) => !retired && members.some(({ reason }) => reason === "not_enrolled"));
+    for (let count = Math.min(enrolling.length, ENROLLING_GROUP_CALL_COUNT); count > 0; count--) {
+      stale.add(enrolling[this.#enrollingGroupOffset++ % enrolling.length]);
+    }
+    try {
+      if (stale.size > MAX_GROUP_CALL_COUNT) this.#lists.set("groups", { version: status.manifest_serial, items: await fetchAllItems("groups") });
+      else await Promise.all([...stale].map(async (group) => Object.assign(group, await fetchJson(["groups", group.id]))));
+    } catch (error) {
+      this.#lists.delete("groups");
+      throw error;
+    }
   }
 
   #publishLists() {
@@ -63,7 +88,8 @@ export class State {
     const [groups, exclusions] = [getItems("groups"), getItems("exclusions")];
     this.exclusions = exclusions?.toReversed() ?? null;
     this.bans = getItems("equivocations")?.toReversed() ?? null;
-    this.groups = this.status && groups && exclusions && joinOutages(groups, exclusions, this.status);
+    this.groups = groups?.map(createGroupState)
+      .sort((left, right) => Number(left.retired) - Number(right.retired) || (left.spareCount ?? 0) - (right.spareCount ?? 0)) ?? null;
   }
 
   #addSample() {
@@ -80,30 +106,10 @@ export class State {
 export const getLeaderReport = (/** @type {{status: ?Status}} */ { status }) => (status?.has_leader_report ? status.cluster : null);
 
 /**
- * @param {Group[]} groups
- * @param {Exclusion[]} exclusions
- * @param {Status} status
- * @returns {GroupState[]}
+ * @param {Group} group
+ * @returns {GroupState}
  */
-function joinOutages(groups, exclusions, status) {
-  const { cluster } = status;
-  const offlineSigners = new Map(Object.entries(cluster.offline_signers));
-  const stalledGroups = new Map(Object.entries(cluster.stalled_groups));
-  const outagesById = new Map(groups.map(({ id, members }) => {
-    const outages = new Map(Object.entries(stalledGroups.get(id) ?? {}));
-    for (const { name, reason } of members) {
-      const outage = reason === "retired" ? { state: "offline", reason, since_unix_ms: 0 } : offlineSigners.get(name);
-      if (outage) outages.set(name, outage);
-    }
-    return [id, outages];
-  }));
-  for (const { group, member, excluded_at_unix_ms } of exclusions) {
-    outagesById.get(group)?.set(member, { state: "excluded", reason: null, since_unix_ms: excluded_at_unix_ms });
-  }
-  return groups.map((group) => {
-    const outages = outagesById.get(group.id) ?? new Map();
-    const spareCount = group.members.length - outages.size - group.threshold;
-    // Without a report, the count is only an upper bound.
-    return { ...group, outages, spareCount: getLeaderReport({ status }) || spareCount < 0 ? spareCount : null };
-  }).sort((left, right) => Number(left.retired) - Number(right.retired) || (left.spareCount ?? 0) - (right.spareCount ?? 0));
+function createGroupState(group) {
+  const outages = new Map(group.members.filter(({ state }) => state !== "active").map((member) => [member.name, member]));
+  return { ...group, outages, spareCount: group.can_sign === null ? null : group.can_sign ? group.spare_member_count : -1 };
 }

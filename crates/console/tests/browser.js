@@ -66,6 +66,34 @@ async function testGroups() {
   await inspectPage("group");
 }
 
+/** Each cause begins and ends without a new edition. */
+async function testGatewayVerdict() {
+  const isListed = () => getPanel("Problems").getByText("group-3 cannot sign: injected cause").count();
+  const changeGroup = (/** @type {(group: any) => object} */ change) => changeResponses(/\/v1\/groups/, (json) => {
+    for (const group of json.items ?? [json]) {
+      if (group.id === "group-3") Object.assign(group, { can_sign: false, detail: "injected cause" }, change(group));
+    }
+    return json;
+  });
+  const restoreGroup = async () => {
+    await page.unrouteAll({ behavior: "wait" });
+    await waitForValue(async () => (await getPanel("Problems").getByText(/group-[23] cannot sign/).allTextContents()).map((text) => text.slice(0, 7)), ["group-2"]);
+  };
+  await changeGroup(({ members }) => ({
+    spare_member_count: -10, members: members.map((/** @type {object} */ member) => ({ ...member, state: "offline", reason: "not_enrolled" })),
+  }));
+  await page.goto(`${url}/console/#overview`);
+  await page.reload();
+  await waitForValue(isListed, 1);
+  await restoreGroup();
+
+  // Every coordinator rejects the group's requests.
+  await changeGroup(() => ({}));
+  await changeResponses(/\/v1\/status/, (status) => ({ ...status, cluster: { ...status.cluster, stalled_groups: { "group-3": {} } } }));
+  await waitForValue(isListed, 1);
+  await restoreGroup();
+}
+
 async function testRequests() {
   await page.getByRole("main").getByRole("link", { name: "Requests" }).click();
   await getRows("Requests").filter({ hasText: "refused" }).getByRole("link").first().click();
@@ -88,6 +116,12 @@ async function testRequests() {
   await clickButton("Search");
   await getPanel("Requests").getByText("None.").waitFor();
   await page.getByLabel("Requester").fill("admin");
+  await page.getByLabel("Digest").fill("ab".repeat(32));
+  await page.getByLabel("Since").fill("2020-01-31");
+  await page.getByLabel("Until").fill("2999-01-31 12:00:00 UTC");
+  await Promise.all([page.waitForResponse((response) => response.ok() && response.url().includes("until=2999")), clickButton("Search")]);
+  await getPanel("Requests").getByText(/Listed at .* UTC/).waitFor();
+  await page.getByLabel("Digest").fill("");
   await clickButton("Search");
   const attemptsResponse = page.waitForResponse((response) => response.ok() && response.url().includes(`${request.id}/attempts`));
   await row.getByRole("link").first().click();
@@ -103,6 +137,17 @@ async function testRequests() {
     await getPanel("Attempts").getByText(`${expected}`).waitFor();
     await page.unrouteAll({ behavior: "wait" });
   }
+  const { selected } = items[0];
+  const createAttempt = (/** @type {number} */ start_offset_ms, /** @type {string[]} */ silent) => ({ start_offset_ms, selected, silent, declined: [], invalid: [] });
+  await changeResponses(/\/attempts\?/, (json) => ({ ...json, items: [createAttempt(0, [selected[0]]), createAttempt(90, []), createAttempt(160, selected)] }));
+  await changeResponses(/\/submission\?/, (json) => ({ ...json, forwarded_for: ["192.0.2.1"] }));
+  await page.setViewportSize({ width: 400, height: 800 });
+  await page.reload();
+  await getRows("Attempts").nth(2).waitFor();
+  await waitForValue(() => getRows("Attempts").locator(".badge.warning").allTextContents(), [selected[0]]);
+  await waitUntilPasses(async () => assert.ok(Number((await page.locator("dd", { hasText: "192.0.2.1" }).boundingBox())?.width) > 150));
+  await page.setViewportSize({ width: 1280, height: 800 });
+  await page.unrouteAll({ behavior: "wait" });
   // The gateway's error message quotes the id.
   await page.goto(`${url}/console/#requests/detail?${new URLSearchParams({ id: request.key })}`);
   await waitForError("<img src=x onerror=alert(1)>");
@@ -134,4 +179,4 @@ async function testOutageAndSignOut() {
   assert.equal(await page.locator("#view").textContent(), "");
 }
 
-await runTests([testSignIn, testOverview, testGroups, testRequests, testEvidence, testOutageAndSignOut]);
+await runTests([testSignIn, testOverview, testGroups, testRequests, testEvidence, testGatewayVerdict, testOutageAndSignOut]);

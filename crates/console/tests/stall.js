@@ -12,7 +12,8 @@ async function testStalledGroup() {
   await page.goto(url);
   await signIn(token);
   await getPanel("Problems").getByText("gateway-2 is down since").waitFor();
-  await getPanel("Problems").getByText("group-0 cannot sign: 6 of 15").waitFor();
+  await getPanel("Problems").getByText("group-0 cannot sign: group group-0 needs 10 members and lacks 1; offline: signer-").waitFor();
+  for (const name of ["Pending", "Backfill"]) await page.locator(".tiles .panel", { hasText: name }).locator("strong", { hasText: /^1$/ }).waitFor();
   await inspectPage("problems");
   await getPanel("Problems").getByRole("link", { name: "group-0" }).click();
   const offlineRows = getRows("Members").filter({ hasText: /offline.*UTC/ });
@@ -26,7 +27,7 @@ async function testStalledGroup() {
 
 async function testRequestViewsDuringOutage() {
   const state = page.locator("#view .badge", { hasText: "pending" });
-  for (const navigate of [() => page.reload(), () => openView("Requests").then(() => getRows("Requests").waitFor())]) {
+  for (const navigate of [() => page.reload(), () => page.goto(`${url}/console/#requests?group=group-0`).then(() => getRows("Requests").waitFor())]) {
     await navigate();
     await state.waitFor();
     await page.route(/\/v1\//, () => {});
@@ -49,6 +50,10 @@ async function testMissingLeaderReport() {
     connected_signer_count: 0, coordinators: [], slow_signers: [], offline_gateways: {}, offline_signers: {}, stalled_groups: {},
   };
   await changeResponses(/\/v1\/status/, (status) => ({ ...status, cluster, has_leader_report: false, has_coordinator_report: false }));
+  await changeResponses(/\/v1\/groups/, (json) => {
+    for (const group of json.items ?? [json]) group.can_sign = null;
+    return json;
+  });
   await openView("Overview");
   await page.reload();
   assert.equal(await getPanel("Groups by spare members").getByRole("link").innerText(), "unknown");

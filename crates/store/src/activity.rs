@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, time::Instant};
 
 use foldhash::HashMap;
-use frostproof_protocol::Name;
+use frostproof_protocol::{Name, Priority};
 
 use crate::{Outcome, PendingLoad, RequestHeader, RequestResult, StoreReader, TokenScope, Totals};
 
@@ -19,14 +19,14 @@ pub(crate) struct Activity {
     loaded_at: Option<Instant>,
     groups: HashMap<Name, GroupActivity>,
     /// The signed requests within [`RATE_WINDOW_MS`] of the last one.
-    signatures: VecDeque<(Name, Wait)>,
+    signatures: VecDeque<(Name, Priority, Wait)>,
 }
 
 #[derive(Default)]
 struct GroupActivity {
     signed_count: u64,
     refused_count: u64,
-    /// A sliding-window maximum: the durations decrease, and each second has at most one entry.
+    /// A sliding-window maximum without backfill: the durations decrease, and each second has at most one entry.
     longest_waits: VecDeque<Wait>,
 }
 
@@ -51,14 +51,18 @@ pub struct ActivitySummary {
     /// Over the same period as `signed_count`.
     pub refused_count: u64,
     pub pending: PendingLoad,
+    /// The part of `pending` that is backfill.
+    pub pending_backfill_count: usize,
     pub oldest_pending_unix_ms: Option<u64>,
+    pub oldest_live_pending_unix_ms: Option<u64>,
     /// [`RATE_WINDOW_MS`], or the time since the state was loaded if that is shorter.
     pub rate_period_ms: u64,
-    /// Of the requests that were signed within `rate_period_ms`, in no order.
+    /// Of the live requests that were signed within `rate_period_ms`, in no order.
     pub recent_waits_ms: Vec<u64>,
+    pub recent_backfill_waits_ms: Vec<u64>,
     /// [`MAXIMUM_WINDOW_MS`], or the time since the state was loaded if that is shorter.
     pub max_wait_period_ms: u64,
-    /// Of the requests that are pending, or finished within `max_wait_period_ms`.
+    /// Of the live requests that are pending, or finished within `max_wait_period_ms`.
     pub max_wait_ms: Option<u64>,
 }
 
@@ -78,15 +82,19 @@ impl Activity {
             duration_ms: end_unix_ms.saturating_sub(header.accepted_at_unix_ms),
         };
         let group = self.groups.entry(header.group.clone()).or_default();
-        group.record_wait(wait);
+        if header.priority == Priority::Normal {
+            group.record_wait(wait);
+        }
         if let RequestResult::Refused { .. } = outcome.result {
             group.refused_count += 1;
             return;
         }
         group.signed_count += 1;
-        let is_expired = |(_, old): &mut (Name, Wait)| !old.is_within(RATE_WINDOW_MS, end_unix_ms);
+        let is_expired =
+            |(_, _, old): &mut (_, _, Wait)| !old.is_within(RATE_WINDOW_MS, end_unix_ms);
         while self.signatures.pop_front_if(is_expired).is_some() {}
-        self.signatures.push_back((header.group.clone(), wait));
+        self.signatures
+            .push_back((header.group.clone(), header.priority, wait));
     }
 }
 
@@ -118,12 +126,16 @@ impl StoreReader {
             ..ActivitySummary::default()
         };
 
-        let mut headers =
-            (working_set.pending_order.values()).map(|id| &working_set.pending[id].request.header);
-        if let Some(oldest) = headers.find(|header| is_visible(&header.group)) {
-            summary.oldest_pending_unix_ms = Some(oldest.accepted_at_unix_ms);
-            summary.max_wait_ms = Some(now_unix_ms.saturating_sub(oldest.accepted_at_unix_ms));
-        }
+        let get_visible_time = |id| {
+            let header = &working_set.pending[id].request.header;
+            is_visible(&header.group).then_some(header.accepted_at_unix_ms)
+        };
+        let order = &working_set.pending_order;
+        summary.oldest_pending_unix_ms = order.values().find_map(get_visible_time);
+        summary.oldest_live_pending_unix_ms = (working_set.live_sequences.iter())
+            .find_map(|sequence| get_visible_time(&order[sequence]));
+        summary.max_wait_ms = (summary.oldest_live_pending_unix_ms)
+            .map(|unix_ms| now_unix_ms.saturating_sub(unix_ms));
         for (_, loads) in working_set
             .loads
             .groups
@@ -132,6 +144,7 @@ impl StoreReader {
         {
             summary.pending.request_count += loads.all.request_count;
             summary.pending.size_bytes += loads.all.size_bytes;
+            summary.pending_backfill_count += loads.backfill.request_count;
         }
         for (_, group) in groups.iter().filter(|(id, _)| is_visible(id)) {
             summary.signed_count += group.signed_count;
@@ -146,12 +159,14 @@ impl StoreReader {
             summary.signed_count = working_set.totals.signed_count;
             summary.refused_count = working_set.totals.refused_count;
         }
-        summary.recent_waits_ms = (signatures.iter())
-            .filter(|(id, wait)| {
-                wait.is_within(summary.rate_period_ms, now_unix_ms) && is_visible(id)
-            })
-            .map(|(_, wait)| wait.duration_ms)
-            .collect();
+        for (id, priority, wait) in signatures {
+            if wait.is_within(summary.rate_period_ms, now_unix_ms) && is_visible(id) {
+                match priority {
+                    Priority::Normal => summary.recent_waits_ms.push(wait.duration_ms),
+                    Priority::Backfill => summary.recent_backfill_waits_ms.push(wait.duration_ms),
+                }
+            }
+        }
         summary
     }
 }

@@ -1,10 +1,14 @@
 //! The part of the stored state that is kept in memory. Its size does not depend on the number of
 //! finished requests (D3).
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
 use foldhash::HashMap;
-use frostproof_protocol::{Hash, MemberMask, Name, PublicKey, RequestId};
+use frostproof_protocol::{Hash, MemberMask, Name, Priority, PublicKey, RequestId};
 use smallvec::SmallVec;
 use tokio::sync::{mpsc, watch};
 
@@ -78,6 +82,8 @@ pub(crate) struct WorkingSet {
     pub(crate) command_version: u32,
     pub(crate) pending: HashMap<RequestId, PendingRequest>,
     pub(crate) pending_order: BTreeMap<u64, RequestId>,
+    /// The sequences of `pending_order` that are not backfill.
+    pub(crate) live_sequences: BTreeSet<u64>,
     pub(crate) loads: LoadTable,
     pub(crate) enrollments: EnrollmentCache,
     pub(crate) group_bindings: HashMap<Name, GroupBinding>,
@@ -225,6 +231,9 @@ impl WorkingSet {
                 self.loads
                     .add_request(&header.group, header.priority, statement.get_size_bytes());
                 self.pending_order.insert(sequence, request.header.id);
+                if header.priority == Priority::Normal {
+                    self.live_sequences.insert(sequence);
+                }
                 self.pending.insert(
                     request.header.id,
                     PendingRequest {
@@ -244,6 +253,7 @@ impl WorkingSet {
                     .remove(&request_id)
                     .expect("only a pending request finishes");
                 self.pending_order.remove(&pending.sequence);
+                self.live_sequences.remove(&pending.sequence);
                 let Request { header, statement } = &*pending.request;
                 self.loads.remove_request(
                     &header.group,

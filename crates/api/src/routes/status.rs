@@ -57,14 +57,20 @@ pub(super) struct Status {
     signed_request_count: u64,
     refused_request_count: u64,
     pending_request_count: usize,
+    /// The part of `pending_request_count` that is backfill.
+    pending_backfill_count: usize,
     pending_bytes: usize,
     oldest_pending_unix_ms: Option<u64>,
+    /// The same without backfill.
+    oldest_live_pending_unix_ms: Option<u64>,
     /// Over the last 5 s.
     signatures_per_second: f64,
-    /// From acceptance to the signature, of the requests that were signed in the last 5 s.
+    /// From acceptance to the signature, of the requests that were signed in the last 5 s, without backfill.
     p50_wait_ms: Option<u64>,
     p99_wait_ms: Option<u64>,
-    /// Of the requests that are pending, or finished within `max_wait_period_ms`.
+    /// The same for backfill alone.
+    backfill_p99_wait_ms: Option<u64>,
+    /// Of the requests that are pending, or finished within `max_wait_period_ms`, without backfill.
     max_wait_ms: Option<u64>,
     /// 5 min, or less after this gateway has started or has installed a snapshot.
     max_wait_period_ms: u64,
@@ -106,6 +112,11 @@ fn restrict_view(
     })
 }
 
+fn compute_percentile(values: &mut [u64], percent: usize) -> Option<u64> {
+    let index = (values.len() * percent).div_ceil(100).checked_sub(1)?;
+    Some(*values.select_nth_unstable(index).1)
+}
+
 /// Get this gateway's view of the cluster
 #[utoipa::path(get, path = "/v1/status", tag = "operations", responses((status = 200, description = "The status", body = Status)))]
 pub(super) async fn get_status(
@@ -119,12 +130,7 @@ pub(super) async fn get_status(
     let log = log.get_status();
     let now_unix_ms = get_unix_ms();
     let mut activity = reader.summarize_activity(&token.scope, now_unix_ms);
-    let waits_ms = &mut activity.recent_waits_ms;
-    waits_ms.sort_unstable();
-    let get_percentile = |percent: usize| {
-        let rank = (waits_ms.len() * percent).div_ceil(100);
-        Some(waits_ms[rank.checked_sub(1)?])
-    };
+    let signature_count = activity.recent_waits_ms.len() + activity.recent_backfill_waits_ms.len();
     let is_visible = token.scope.create_filter();
     let view = state.get_cluster_view();
     let (group_count, unavailable_group_count, signer_count, cluster) = match token
@@ -195,11 +201,14 @@ pub(super) async fn get_status(
         signed_request_count: activity.signed_count,
         refused_request_count: activity.refused_count,
         pending_request_count: activity.pending.request_count,
+        pending_backfill_count: activity.pending_backfill_count,
         pending_bytes: activity.pending.size_bytes,
         oldest_pending_unix_ms: activity.oldest_pending_unix_ms,
-        signatures_per_second: waits_ms.len() as f64 * 1000.0 / activity.rate_period_ms as f64,
-        p50_wait_ms: get_percentile(50),
-        p99_wait_ms: get_percentile(99),
+        oldest_live_pending_unix_ms: activity.oldest_live_pending_unix_ms,
+        signatures_per_second: signature_count as f64 * 1000.0 / activity.rate_period_ms as f64,
+        p50_wait_ms: compute_percentile(&mut activity.recent_waits_ms, 50),
+        p99_wait_ms: compute_percentile(&mut activity.recent_waits_ms, 99),
+        backfill_p99_wait_ms: compute_percentile(&mut activity.recent_backfill_waits_ms, 99),
         max_wait_ms: activity.max_wait_ms,
         max_wait_period_ms: activity.max_wait_period_ms,
         open_case_count,

@@ -158,15 +158,35 @@ async fn responses_to_a_scoped_token_do_not_depend_on_other_groups() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the recent waits include backfill")]
-async fn known_issue_k54_recent_waits_of_the_status_include_backfill() {
+async fn status_reports_backfill_apart_from_live_requests() {
     let (cluster, leader, _) = Cluster::start(Default::default()).await;
-    let body = merge_fields(create_dsse_body("old"), json!({"priority": "backfill"}));
-    let reply = leader.client.submit_request("group-0", "old", &body, 0);
-    let unix_ms = sign_after(&cluster, &reply.await.expect_status(202), 357);
-    let summary = (cluster.reader).summarize_activity(&TokenScope::AllGroups, unix_ms);
-    assert!(
-        summary.recent_waits_ms.is_empty(),
-        "known issue: the recent waits include backfill"
+    let submit_backfill = async |key| {
+        let body = merge_fields(create_dsse_body(key), json!({"priority": "backfill"}));
+        let reply = leader.client.submit_request("group-0", key, &body, 0);
+        reply.await.expect_status(202)
+    };
+    submit_backfill("pending").await;
+    let signed_at_unix_ms = sign_after(&cluster, &submit_backfill("signed").await, 357);
+    let summary = (cluster.reader).summarize_activity(&TokenScope::AllGroups, signed_at_unix_ms);
+    assert_eq!(summary.recent_backfill_waits_ms, [357]);
+    assert_eq!(
+        (summary.recent_waits_ms, summary.max_wait_ms),
+        (vec![], None)
+    );
+    let status = leader.client.get("/v1/status").await.json;
+    assert!(status["oldest_live_pending_unix_ms"].is_null() && status["max_wait_ms"].is_null());
+
+    let live = submit_request(&leader.client, "group-0", "live").await;
+    let status = leader.client.get("/v1/status").await.json;
+    assert_eq!(
+        status["oldest_live_pending_unix_ms"],
+        live["accepted_at_unix_ms"]
+    );
+    assert_eq!(
+        [
+            &status["pending_request_count"],
+            &status["pending_backfill_count"]
+        ],
+        [2, 1]
     );
 }

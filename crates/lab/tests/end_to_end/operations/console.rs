@@ -8,6 +8,7 @@ use frostproof_lab::{
     directory::{NodeSettings, Topology},
     harness::{WAIT_TIMEOUT, wait_until},
 };
+use frostproof_protocol::Priority;
 use frostproof_provision::read_manifest;
 use serde_json::json;
 
@@ -163,11 +164,11 @@ async fn stock_tool_chromium_finds_the_cause_of_a_stall() {
         .try_for_each(|index| cluster.kill_node(&format!("signer-{index}")))
         .unwrap();
     cluster.kill_node("gateway-2").unwrap();
-    cluster
-        .client
-        .submit(&create_request("group-0", "stalled"), WAIT_TIMEOUT)
-        .await
-        .unwrap();
+    let mut backfill = create_request("group-1", "backfill");
+    backfill.priority = Priority::Backfill;
+    for request in [backfill, create_request("group-0", "stalled")] {
+        cluster.client.submit(&request, WAIT_TIMEOUT).await.unwrap();
+    }
     let get_pid = |name: &str| {
         cluster
             .cluster
@@ -185,26 +186,4 @@ async fn stock_tool_chromium_finds_the_cause_of_a_stall() {
     });
     let script = get_repository_path("crates/console/tests/stall.js");
     run_command("node", &[&script, &input.to_string()]).unwrap();
-}
-
-#[test]
-#[ignore = "needs node"]
-#[should_panic(expected = "known issue: the console counts members that have not enrolled")]
-fn known_issue_k57_stock_tool_node_shows_a_spare_member_in_a_group_that_cannot_sign() {
-    let compute_spare_count = |reason: &str| -> i32 {
-        let members = (0..5).map(
-            |index| json!({"name": format!("signer-{index}"), "state": "offline", "reason": reason}),
-        );
-        let group = json!({"id": "group-0", "threshold": 4, "members": Vec::from_iter(members),
-                           "spare_member_count": -4, "can_sign": false, "retired": false});
-        let script = get_repository_path("crates/console/tests/spare_count.js");
-        let output = run_command("node", &[&script, &group.to_string()]).unwrap();
-        output.trim().parse().unwrap()
-    };
-    assert_eq!(compute_spare_count("retired"), -4);
-    assert_eq!(
-        compute_spare_count("not_enrolled"),
-        -4,
-        "known issue: the console counts members that have not enrolled"
-    );
 }
