@@ -12,7 +12,7 @@ use frostproof_store::{
 use super::{
     Authorizer,
     submission::ValidRequest,
-    window::{Reservation, Window},
+    window::{MAX_ADDED_BYTES, Reservation, Window},
 };
 use crate::limits::{CallSize, SMALL_BODY_BYTES};
 
@@ -21,7 +21,7 @@ const HEADER_BYTES: usize = 320;
 /// From this duration of a commit on, waiting for a second one delays a release more than sending
 /// twice the bytes delays other calls.
 const LONG_COMMIT_DURATION: Duration = Duration::from_millis(30);
-/// Below this duration, a quarter of a window commits a release faster than its members sign it.
+/// Below this duration, a quarter to a half of a window commits a release faster than its members sign it.
 const SHORT_COMMIT_DURATION: Duration = Duration::from_millis(10);
 
 /// Each has its own queue and window, so that no request waits for a much larger one to leave the
@@ -75,6 +75,9 @@ struct LaneQueue {
 pub(super) struct ProposalQueue {
     /// Indexed by `ProposalLane`.
     lanes: [LaneQueue; ProposalLane::ALL.len()],
+    /// Whether commits were short when the lane of large calls was last idle. Its own queue lengthens
+    /// the commits of all lanes, which must not pass for a longer path.
+    had_short_commits: bool,
 }
 
 /// Requests for one log entry.
@@ -116,10 +119,16 @@ impl ProposalQueue {
         };
         Self {
             lanes: ProposalLane::ALL.map(create_lane),
+            had_short_commits: false,
         }
     }
 
     pub fn push_request(&mut self, lane: ProposalLane, request: ValidRequest) {
+        let LaneQueue { requests, window } = &self.lanes[lane as usize];
+        if lane == ProposalLane::LargeCall && requests.is_empty() && window.is_empty() {
+            self.had_short_commits =
+                (self.find_least_base()).is_some_and(|base| base < SHORT_COMMIT_DURATION);
+        }
         let cost = compute_cost(request.fields.statement.get_size_bytes());
         (self.lanes[lane as usize].requests).push_back(
             request.group.get_id().clone(),
@@ -153,23 +162,36 @@ impl ProposalQueue {
     pub fn record_commit(&mut self, permit: &WindowPermit, duration: Duration) {
         // The duration of a large payload is mostly its own transfer.
         if !permit.lane.has_large_payloads() {
-            (self.lanes[permit.lane as usize].window).record_commit(&permit.reservation, duration);
+            let max_added_bytes = match self.has_short_window(permit.lane) {
+                true => WINDOW_BYTES / 4,
+                false => MAX_ADDED_BYTES,
+            };
+            let window = &mut self.lanes[permit.lane as usize].window;
+            window.record_commit(&permit.reservation, duration, max_added_bytes);
         }
     }
 
+    fn find_least_base(&self) -> Option<Duration> {
+        (self
+            .lanes
+            .iter()
+            .filter_map(|lane| lane.window.get_base_duration()))
+        .min()
+    }
+
+    fn has_short_window(&self, lane: ProposalLane) -> bool {
+        // An idle lane keeps its short duration after the leader has moved away.
+        lane == ProposalLane::LargeCall
+            && self.had_short_commits
+            && self.lanes[lane as usize].window.get_base_duration() < Some(LONG_COMMIT_DURATION)
+    }
+
     fn get_min_window_bytes(&self, lane: ProposalLane) -> usize {
-        let get_base = |lane: ProposalLane| self.lanes[lane as usize].window.get_base_duration();
-        let least_base = ProposalLane::ALL.into_iter().filter_map(get_base).min();
-        match (lane, least_base) {
-            (ProposalLane::Backfill, _) => WINDOW_BYTES / 2,
-            (ProposalLane::LargeCall, Some(base)) if base >= LONG_COMMIT_DURATION => {
+        match lane {
+            ProposalLane::Backfill => WINDOW_BYTES / 2,
+            _ if self.has_short_window(lane) => WINDOW_BYTES / 4,
+            ProposalLane::LargeCall if self.find_least_base() >= Some(LONG_COMMIT_DURATION) => {
                 2 * WINDOW_BYTES
-            }
-            // An idle lane keeps its short duration after the leader has moved away.
-            (ProposalLane::LargeCall, Some(base))
-                if base < SHORT_COMMIT_DURATION && get_base(lane) < Some(LONG_COMMIT_DURATION) =>
-            {
-                WINDOW_BYTES / 4
             }
             _ => WINDOW_BYTES,
         }

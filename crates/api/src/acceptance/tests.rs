@@ -29,6 +29,9 @@ struct Harness {
     is_timer_set: bool,
     look_up_count: usize,
     commit_duration: Duration,
+    /// What each other proposal in the log adds to a commit.
+    queue_time: Duration,
+    max_proposed_count: usize,
     pauses: Vec<Duration>,
     answers: Vec<Option<Answer>>,
 }
@@ -65,6 +68,8 @@ impl Harness {
             is_timer_set: false,
             look_up_count: 0,
             commit_duration: COMMIT_DURATION,
+            queue_time: Duration::ZERO,
+            max_proposed_count: 0,
             pauses: Vec::new(),
             answers: Vec::new(),
         };
@@ -152,6 +157,8 @@ impl Harness {
     fn run_until_idle(&mut self) -> Vec<String> {
         let mut groups = Vec::new();
         loop {
+            let proposed_count = self.proposals.iter().map(|item| item.requests.len()).sum();
+            self.max_proposed_count = self.max_proposed_count.max(proposed_count);
             if let Some(proposal) = self.proposals.pop_front() {
                 groups.extend(
                     proposal
@@ -166,7 +173,7 @@ impl Harness {
                         responses,
                         is_applied: true,
                     }),
-                    self.commit_duration,
+                    self.commit_duration + self.queue_time * self.proposals.len() as u32,
                 );
             } else if let Some(look_up) = self.look_ups.pop_front() {
                 self.look_up_count += 1;
@@ -477,6 +484,24 @@ fn release_enters_the_log_in_smaller_parts_if_commits_are_short() {
             "{proposed_bytes} bytes at {commit_ms} ms"
         );
         harness.run_until_idle();
+    }
+}
+
+#[test]
+fn long_release_keeps_a_short_queue_in_the_log() {
+    for queue_time_ms in [0, 1, 5] {
+        let mut harness = Harness::new(AdmissionLimits::default());
+        harness.commit_duration = Duration::from_millis(4);
+        harness.submit_request(CallSize::Small, 0, "single", 100);
+        harness.run_until_idle();
+        harness.queue_time = Duration::from_millis(queue_time_ms);
+        for key in 0..1000 {
+            harness.submit_request(CallSize::Large, 1, key, 16 << 10);
+        }
+        harness.run_until_idle();
+        // Half a window holds 32 requests, and its last proposal may exceed it.
+        let request_count = harness.max_proposed_count;
+        assert!(request_count <= 36, "{request_count} at {queue_time_ms} ms");
     }
 }
 

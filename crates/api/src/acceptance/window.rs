@@ -11,7 +11,7 @@ const JITTER_DIVISOR: u32 = 8;
 /// Replication merges the proposals of backfill for this long.
 const MAX_BATCHING_DELAY: Duration = Duration::from_millis(10);
 /// 40,000 small requests per second through one gateway, if a commit takes 300 ms.
-const MAX_ADDED_BYTES: usize = 8 << 20;
+pub(super) const MAX_ADDED_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
 pub(super) struct Window {
@@ -35,6 +35,10 @@ impl Window {
         self.base_duration
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.proposed_bytes == 0
+    }
+
     pub fn has_capacity(&self, min_bytes: usize) -> bool {
         self.proposed_bytes < min_bytes + self.added_bytes
     }
@@ -53,7 +57,12 @@ impl Window {
     }
 
     /// Doubles the window in one round trip without queueing, and shrinks it by a quarter in one with.
-    pub fn record_commit(&mut self, reservation: &Reservation, duration: Duration) {
+    pub fn record_commit(
+        &mut self,
+        reservation: &Reservation,
+        duration: Duration,
+        max_added_bytes: usize,
+    ) {
         let base = self
             .base_duration
             .map_or(duration, |base| base.min(duration));
@@ -68,7 +77,7 @@ impl Window {
         };
         // An unused window would let the next burst enter the log at once (RFC 7661).
         let other_bytes = self.proposed_bytes - reservation.size_bytes;
-        self.added_bytes = (self.added_bytes.min(2 * other_bytes)).min(MAX_ADDED_BYTES);
+        self.added_bytes = (self.added_bytes.min(2 * other_bytes)).min(max_added_bytes);
     }
 }
 
@@ -98,7 +107,7 @@ mod tests {
             }
             let (reservation, proposed_at, committed_at) = proposals.pop_front().unwrap();
             now = committed_at;
-            window.record_commit(&reservation, now - proposed_at);
+            window.record_commit(&reservation, now - proposed_at, MAX_ADDED_BYTES);
             window.release_bytes(reservation);
             committed_bytes += PROPOSAL_BYTES;
         }
