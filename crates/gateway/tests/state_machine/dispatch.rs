@@ -265,6 +265,28 @@ fn release_that_is_committed_in_chunks_has_one_class_and_equal_parts() {
 }
 
 #[test]
+fn release_starts_with_three_quarters_of_its_class_and_leaves_credit_to_others() {
+    let mut harness = Harness::new();
+    for coordinator_index in 0..2 {
+        crate::failover::send_status(&mut harness, coordinator_index, 512);
+    }
+    harness.submit_request("group-1", "first", NO_DEADLINE);
+    let dispatch = harness.dispatches.pop_front().unwrap();
+    harness.return_signature(&dispatch);
+    harness.accepted_at_unix_ms += 100;
+    let mut count_dispatches = |group, request_count: usize| {
+        for index in 0..request_count {
+            harness.commit_request(group, &index.to_string(), NO_DEADLINE);
+        }
+        harness.process_outputs();
+        std::mem::take(&mut harness.dispatches).len()
+    };
+    // Each coordinator has credit for 448 requests of releases.
+    assert_eq!(count_dispatches("group-1", 2000), 2 * 336);
+    assert_eq!(count_dispatches("group-2", 60), 60);
+}
+
+#[test]
 fn deadline_refuses_only_after_every_coordinator_had_a_full_timeout() {
     let mut harness = Harness::new();
     let id = harness.submit_request("group-1", "a", 1000);

@@ -21,6 +21,9 @@ const INITIAL_CREDIT: Load = Load {
 const BYTE_SHARE_DIVISOR: usize = 32;
 /// A group whose results are as fast as the others' may hold this fraction of the requests, even if none is free.
 const EARNED_SHARE_DIVISOR: usize = 8;
+/// Up to this many requests, a release may hold three times as many as remain free. A coordinator's pools start
+/// that many in each round trip, and the total window grows only after several round trips.
+const MIN_RELEASE_SHARE: usize = 384;
 /// Backfill gets at most this fraction of the granted requests, and of the bytes.
 const BACKFILL_CREDIT_DIVISOR: usize = 2;
 
@@ -166,7 +169,10 @@ impl CreditWindow {
         let max_count = match pending.class {
             TrafficClass::Backfill => usize::MAX,
             // The reserve of single requests remains in any case.
-            TrafficClass::Release if group.is_signing() => self.get_free_count(pending.class),
+            TrafficClass::Release if group.is_signing() => {
+                let free_count = self.get_free_count(pending.class);
+                free_count.max((3 * free_count).min(MIN_RELEASE_SHARE))
+            }
             TrafficClass::Release => self.get_free_count(pending.class) / 2,
             // Under overload nothing is free, and a backlog would drain at one turn per latency.
             TrafficClass::Single => (group.earned_single_count)
