@@ -10,6 +10,9 @@ use super::Signer;
 pub(super) const SINGLE_QUANTUM_ROUND_COUNT: usize = 16;
 /// Enough for one check of all their group commitments, and short enough to spread over many cores.
 const RELEASE_QUANTUM_ROUND_COUNT: usize = 32;
+/// Bounds the memory of the release quanta that grow with a backlog, all together. With two workers a
+/// round then costs a fifth less (`journal/decisions/member-time-in-a-release.md`).
+const MAX_RELEASE_JOB_ROUND_COUNT: usize = 256;
 /// No live round waits for a worker's quantum of backfill, so it can be longer. Twice as many would save 8%
 /// of the CPU time, and take 6 MB more (`journal/decisions/signer-memory.md`).
 const BACKFILL_QUANTUM_ROUND_COUNT: usize = 64;
@@ -101,12 +104,25 @@ impl Workers {
         self.job_counts[class as usize].iter().sum()
     }
 
-    pub fn get_quantum_round_count(&self, class: TrafficClass) -> usize {
+    fn get_quantum_round_count(&self, class: TrafficClass) -> usize {
         match class {
             _ if self.max_job_count == 0 => NO_WORKER_QUANTUM_ROUND_COUNT,
             TrafficClass::Backfill => BACKFILL_QUANTUM_ROUND_COUNT,
             TrafficClass::Release => RELEASE_QUANTUM_ROUND_COUNT,
             TrafficClass::Single => SINGLE_QUANTUM_ROUND_COUNT,
+        }
+    }
+
+    /// Returns the size of the next quantum. That of a release grows once every worker can have as much,
+    /// since fewer signatures of one key, and fewer terms of one sum, cost more each.
+    pub fn select_round_count(&self, class: TrafficClass, waiting_count: usize) -> usize {
+        let round_count = self.get_quantum_round_count(class);
+        match class {
+            TrafficClass::Release if self.max_job_count > 0 => {
+                (waiting_count.min(MAX_RELEASE_JOB_ROUND_COUNT) / self.max_job_count)
+                    .max(round_count)
+            }
+            _ => round_count,
         }
     }
 

@@ -42,7 +42,7 @@ impl Signer {
         };
         TrafficClass::ALL.into_iter().any(has_quantum)
             || self.request_queue.can_start_large_job()
-            || self.links.values().any(|link| link.pool.needs_reserve())
+            || self.can_fill_reserves() && self.links.values().any(|link| link.pool.needs_reserve())
             || self.list_due_offers().next().is_some()
     }
 
@@ -59,6 +59,7 @@ impl Signer {
         }
         if !has_offered
             && !has_served
+            && self.can_fill_reserves()
             && let Some(link) = (self.links.values_mut()).find(|link| link.pool.needs_reserve())
         {
             (link.pool).fill_reserve(self.now.monotonic, &mut self.nonce_source);
@@ -91,12 +92,21 @@ impl Signer {
         (self.links.get(peer)).is_some_and(|link| link.index < started_link_count)
     }
 
-    fn select_placement(&self, class: TrafficClass, stage: Stage) -> Option<Placement> {
-        let round_count = match stage {
+    /// Returns how many rounds wait for `stage`.
+    fn count_rounds(&self, class: TrafficClass, stage: Stage) -> usize {
+        match stage {
             Stage::Verification => self.request_queue.get_round_count(class),
             Stage::Signing => self.share_queue.count_approved_rounds(class),
-        };
-        self.workers.select_placement(class, stage, round_count)
+        }
+    }
+
+    fn select_placement(&self, class: TrafficClass, stage: Stage) -> Option<Placement> {
+        (self.workers).select_placement(class, stage, self.count_rounds(class, stage))
+    }
+
+    /// During a release, each reply would take a nonce from the reserve, and delay the next shares by its arithmetic.
+    pub(super) fn can_fill_reserves(&self) -> bool {
+        self.workers.count_jobs(TrafficClass::Release) == 0
     }
 
     /// Returns whether `class` had work. Inline, a class that `is_outranked` advances by one message,
@@ -108,7 +118,7 @@ impl Signer {
                 has_served = true;
                 let round_count = match placement {
                     Placement::Inline if is_outranked => 1,
-                    _ => self.workers.get_quantum_round_count(class),
+                    _ => (self.workers).select_round_count(class, self.count_rounds(class, stage)),
                 };
                 match stage {
                     Stage::Signing => self.sign_quantum(class, placement, round_count),

@@ -265,9 +265,10 @@ impl Signer {
         result: Result<Signed<ShareEnvelope>, DeclineReason>,
     ) {
         let (approval, peer, now) = (&round.approval, round.get_coordinator(), self.now.monotonic);
+        let is_beside_release = approval.class == TrafficClass::Single && !self.can_fill_reserves();
         let link = (self.links.get_mut(&peer)).expect("rounds end with their link");
         link.release_request(&round.request);
-        let replacement = if result.is_err() {
+        let replacement = if result.is_err() || is_beside_release {
             link.pool.create_replacement(now, &mut self.nonce_source)
         } else if approval.can_defer_replacement(link)
             && link.pool.defer_replacement(&self.nonce_source)

@@ -87,6 +87,49 @@ fn jobs_produce_the_same_envelopes_as_the_inline_path_and_restore_the_pool() {
 }
 
 #[test]
+fn quantum_of_a_release_grows_only_if_every_worker_gets_as_much() {
+    for (round_count, expected) in [
+        (64, [32, 32]),
+        (100, [50, 32]),
+        (256, [128, 64]),
+        (390, [128, 128]),
+    ] {
+        let mut harness = start_with_workers(2);
+        for numbers in [0..round_count / 2, round_count / 2..round_count] {
+            queue_files(&mut harness, 0, TrafficClass::Release, numbers);
+        }
+        let mut previous_count = 0;
+        let sizes = take_jobs(&mut harness).into_iter().map(|job| {
+            harness.signer.handle_job_result(harness.now, job.run());
+            let count = harness.metrics.authorization_checks.get();
+            count - mem::replace(&mut previous_count, count)
+        });
+        assert_eq!(Vec::from_iter(sizes), expected);
+    }
+}
+
+#[test]
+fn release_within_the_standing_pool_derives_no_nonce_between_its_jobs() {
+    let mut harness = start_with_workers(1);
+    queue_files(&mut harness, 0, TrafficClass::Release, 0..128);
+    finish_all_jobs(&mut harness);
+    let replacements = harness.replies.iter().filter_map(|reply| reply.replacement);
+    // The reserve that was filled before the release.
+    assert_eq!((harness.replies.len(), replacements.count()), (128, 8));
+    assert_eq!(BTreeSet::from_iter(harness.get_pool(0)).len(), 400);
+}
+
+#[test]
+fn single_requests_get_their_replacements_during_a_release() {
+    let mut harness = start_with_workers(1);
+    queue_files(&mut harness, 0, TrafficClass::Release, 0..128);
+    for number in 1000..1020 {
+        let reply = request_share(&mut harness, 1, &number.to_string());
+        assert!(reply.replacement.is_some(), "request {number}");
+    }
+}
+
+#[test]
 fn single_request_waits_for_no_job_of_backfill_or_of_a_release_in_its_group() {
     let mut harness = start_with_workers(2);
     queue_files(&mut harness, 0, TrafficClass::Backfill, 0..256);
