@@ -120,6 +120,12 @@ impl Gateways {
         }
     }
 
+    pub fn send_to_followers(&mut self, message: CoordinatorToGateway) {
+        let leader_key = self.get_leader();
+        let keys = (self.connected_keys.iter()).filter(|key| Some(**key) != leader_key);
+        (self.outputs).extend(keys.map(|key| Output::Gateway(*key, message.clone())));
+    }
+
     pub fn send_result(
         &mut self,
         now: Duration,

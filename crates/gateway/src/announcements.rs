@@ -118,10 +118,13 @@ impl Announcements {
             coordinator_key: ban.coordinator_key,
         });
         let exclusions = self.exclusions.iter().map(create_exclusion_message);
-        for message in [GatewayToCoordinator::Leader { term }]
-            .into_iter()
-            .chain(bans)
-            .chain(exclusions)
+        for message in [
+            GatewayToCoordinator::Leader { term },
+            GatewayToCoordinator::CountsAttempts,
+        ]
+        .into_iter()
+        .chain(bans)
+        .chain(exclusions)
         {
             context.send_to_coordinator(key, message);
         }

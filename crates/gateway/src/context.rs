@@ -16,7 +16,7 @@ use frostproof_store::{Command, Outcome, RefusalCode, RequestResult, StoreReader
 
 use crate::{
     Document, FollowerToLeader, LeaderToFollower, Metrics, job_tokens::JobTokens,
-    omissions::Omissions,
+    omissions::Omissions, suspects::Suspects,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,6 +52,7 @@ pub(crate) struct Context {
     /// For each connected signer that has sent nothing since the leader pinged it, the time of that ping.
     pub(crate) ping_times: HashMap<PublicKey, Duration>,
     pub(crate) omissions: Omissions,
+    pub(crate) suspects: Suspects,
     pub(crate) job_tokens: JobTokens,
     pub(crate) excluded_masks: HashMap<Hash, MemberMask>,
     /// Includes bans that are proven but not committed yet.

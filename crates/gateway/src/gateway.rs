@@ -84,6 +84,7 @@ impl Gateway {
             connected_signers: BTreeSet::new(),
             ping_times: HashMap::new(),
             omissions: Default::default(),
+            suspects: Default::default(),
             job_tokens: Default::default(),
             excluded_masks: HashMap::new(),
             banned_coordinators: HashSet::new(),
@@ -149,6 +150,7 @@ impl Gateway {
     /// Call it after `new`, with the state machine that this one replaces.
     pub fn inherit_transfer_counts(&mut self, previous: &Self) {
         (self.dispatcher).inherit_transfer_counts(&previous.dispatcher);
+        (self.dispatcher).inherit_shared_requests(&previous.dispatcher);
     }
 
     pub fn handle_store_event(&mut self, now: Time, event: StoreEvent) {
@@ -311,6 +313,7 @@ impl Gateway {
                 let signing_time = Duration::from_micros(signing_time_us.into());
                 (self.dispatcher).handle_pong(context, index, sent_at_us, signing_time);
             }
+            CoordinatorToGateway::SharedRequest(id) => self.dispatcher.mark_shared(id),
             _ if self.term.is_none() => {}
             CoordinatorToGateway::SignedBatch(results) => {
                 self.dispatcher.handle_signatures(context, index, results)
@@ -378,6 +381,14 @@ impl Gateway {
             CoordinatorToGateway::SignerStalled(signer) => {
                 self.stall_hints.relay_hint(context, sender, signer)
             }
+            CoordinatorToGateway::CountsAttempts => self.dispatcher.record_permit_support(index),
+            CoordinatorToGateway::AttemptReport(report) => {
+                (self.dispatcher).handle_attempt_report(context, index, report)
+            }
+            CoordinatorToGateway::ThirdAttempt {
+                request_id,
+                member_mask,
+            } => (self.dispatcher).handle_third_attempt(context, index, request_id, member_mask),
             CoordinatorToGateway::SlowSigners(_) => {}
         }
     }

@@ -37,6 +37,7 @@ mod reports;
 mod response_limit;
 mod spare_members;
 mod stall_hints;
+mod suspects;
 mod timekeeper;
 mod upload_checksum;
 mod verification;

@@ -40,6 +40,9 @@ impl<M: WireMessage> EncodedMessage<M> {
     }
 
     fn send_on_link(&self, link: &Link) -> Result<(), SendError> {
+        if link.get_version() < LinkVersion::V5 && self.message.needs_version_5() {
+            return Ok(());
+        }
         if link.get_version() < LinkVersion::V4
             && let Some(messages) = self.version_3_messages.get_or_init(|| {
                 let messages = self.message.convert_to_version_3()?;

@@ -12,7 +12,6 @@ use frostproof_flow::{Cost, Timers, compute_cost};
 use frostproof_protocol::{MemberIndex, MemberMask, RequestId, RoundId};
 
 pub use self::attempt::{Aggregation, Attempt, Slot};
-use crate::covering::MAX_SET_COUNT;
 
 /// A package's cost is about its size in memory. This bounds three sums separately: the attempts that
 /// await overdue replies, the inactive attempts, and the queued checks and transcripts.
@@ -34,9 +33,6 @@ pub struct Progress {
     /// Some attempt lacks only shares that may still arrive.
     pub can_complete: bool,
     pub overdue_mask: MemberMask,
-    /// The members with `MAX_SET_COUNT` shares that are pending or unchecked. Any of them may be a
-    /// cheater, and P4 allows a cheater no further attempt.
-    pub unverified_mask: MemberMask,
     /// The members with an unchecked share in an attempt whose signature was invalid, and those of a
     /// cancelled dispatch's attempt that is still running.
     pub suspected_mask: MemberMask,
@@ -53,6 +49,7 @@ pub struct Attempts {
     total_cost: Cost,
     /// Attempts that are kept only for the shares of their expired members. No other field covers them.
     inactive_attempts: BTreeMap<u64, Box<Attempt>>,
+    inactive_by_request_id: BTreeSet<(RequestId, u64)>,
     inactive_cost: Cost,
     timers: Timers<u64>,
     /// No timer fires before this.
@@ -101,6 +98,7 @@ impl Attempts {
     pub fn reactivate(&mut self, round_counter: u64) {
         if let Some(attempt) = self.inactive_attempts.remove(&round_counter) {
             self.inactive_cost -= attempt.cost;
+            (self.inactive_by_request_id).remove(&(attempt.request_id, round_counter));
             self.insert_at(round_counter, attempt);
         }
     }
@@ -131,6 +129,7 @@ impl Attempts {
         }
         if !attempt.expired_mask.is_empty() {
             self.inactive_cost += attempt.cost;
+            (self.inactive_by_request_id).insert((attempt.request_id, round_counter));
             self.inactive_attempts.insert(round_counter, attempt);
         }
     }
@@ -152,6 +151,35 @@ impl Attempts {
         request_id: RequestId,
     ) -> impl Iterator<Item = u64> {
         ((self.by_request_id).range((request_id, 0)..=(request_id, u64::MAX))).map(|entry| entry.1)
+    }
+
+    pub fn iter_active_and_inactive(&self) -> impl Iterator<Item = &Attempt> {
+        (self
+            .attempts
+            .values()
+            .chain(self.inactive_attempts.values()))
+        .map(Box::as_ref)
+    }
+
+    /// P4: returns, for each attempt of any dispatch of the request, the members whose shares may
+    /// still prove invalid. A package that is unanswered for `MAX_TRANSFER_TIME` counts as lost.
+    pub fn iter_unverified_masks(
+        &self,
+        now: Duration,
+        request_id: RequestId,
+    ) -> impl Iterator<Item = MemberMask> {
+        let inactive = (self.inactive_by_request_id)
+            .range((request_id, 0)..=(request_id, u64::MAX))
+            .map(|(_, counter)| &*self.inactive_attempts[counter]);
+        (self.iter_rounds_of_all_dispatches(request_id))
+            .map(|counter| &self[counter])
+            .chain(inactive)
+            .map(
+                move |attempt| match now < attempt.sent_at + MAX_TRANSFER_TIME {
+                    true => attempt.unchecked_mask | attempt.pending_mask | attempt.expired_mask,
+                    false => attempt.unchecked_mask,
+                },
+            )
     }
 
     /// Returns the members that each live attempt of the request awaits.
@@ -206,8 +234,6 @@ impl Attempts {
 
     pub fn compute_progress(&self, request_serial: u64, request_id: RequestId) -> Progress {
         let mut progress = Progress::default();
-        // Entry i has the members that are unverified in more than i attempts.
-        let mut masks = [MemberMask::EMPTY; MAX_SET_COUNT];
         for attempt in self
             .iter_rounds_of_all_dispatches(request_id)
             .map(|counter| &self[counter])
@@ -230,12 +256,7 @@ impl Attempts {
             if attempt.aggregation == Aggregation::Failed {
                 progress.suspected_mask |= attempt.unchecked_mask;
             }
-            let mut carry_mask = attempt.pending_mask | attempt.unchecked_mask;
-            for mask in &mut masks {
-                (*mask, carry_mask) = (*mask | carry_mask, *mask & carry_mask);
-            }
         }
-        progress.unverified_mask = masks[MAX_SET_COUNT - 1];
         progress
     }
 

@@ -4,9 +4,10 @@ use std::{collections::HashMap, time::Duration};
 
 use frostproof_flow::{Cost, FairQueue, ROUND_COST};
 use frostproof_node::TokenBucket;
+use frostproof_protocol::wire::COORDINATOR_VERIFICATIONS;
 
-/// With their judgements, this many equations take about a tenth of a core.
-const EQUATIONS_PER_SECOND: f64 = 600.0;
+/// With their judgements, the equations of this part of the coordinators' budget take about a tenth of a core.
+const MIN_BUDGET_DIVISOR: usize = 4;
 /// Of this many checks, one goes to each lower urgency that has any, so that no share waits forever.
 const CYCLE_LENGTH: usize = 16;
 
@@ -34,6 +35,7 @@ pub struct CheckQueue {
     /// One check runs at a time, so that each knows the suspects that the last one found.
     is_running: bool,
     budget: TokenBucket,
+    budget_divisor: usize,
 }
 
 impl Default for CheckQueue {
@@ -45,12 +47,27 @@ impl Default for CheckQueue {
             total_cost: 0,
             cycle_index: 0,
             is_running: false,
-            budget: TokenBucket::new(EQUATIONS_PER_SECOND, EQUATIONS_PER_SECOND / 2.0),
+            budget: create_budget(MIN_BUDGET_DIVISOR),
+            budget_divisor: MIN_BUDGET_DIVISOR,
         }
     }
 }
 
+fn create_budget(divisor: usize) -> TokenBucket {
+    TokenBucket::new(
+        COORDINATOR_VERIFICATIONS.count_per_second / divisor as f64,
+        COORDINATOR_VERIFICATIONS.burst_count / divisor as f64,
+    )
+}
+
 impl CheckQueue {
+    pub fn set_coordinator_count(&mut self, coordinator_count: usize) {
+        let divisor = coordinator_count.max(MIN_BUDGET_DIVISOR);
+        if std::mem::replace(&mut self.budget_divisor, divisor) != divisor {
+            self.budget = create_budget(divisor);
+        }
+    }
+
     /// Queues the round, unless it is queued with at least this urgency.
     pub fn push(&mut self, round_counter: u64, group_index: usize, cost: Cost, urgency: Urgency) {
         if self
@@ -96,7 +113,7 @@ impl CheckQueue {
             .filter(|_| !self.is_running)?;
         let is_background = index == Urgency::Background as usize;
         Some(self.budget.get_refill_time(if is_background {
-            EQUATIONS_PER_SECOND / 4.0
+            COORDINATOR_VERIFICATIONS.burst_count / (2 * self.budget_divisor) as f64
         } else {
             1.0
         }))
@@ -123,6 +140,25 @@ impl CheckQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn all_coordinators_together_stay_within_one_budget() {
+        for coordinator_count in [1, 4, 12, 50] {
+            let mut queue = CheckQueue::default();
+            queue.set_coordinator_count(coordinator_count);
+            (0..5000).for_each(|counter| queue.push(counter, 0, ROUND_COST, Urgency::Retry));
+            let mut equation_count = 0;
+            while let Some(now) = queue.get_next_timeout().filter(|time| time.as_secs() < 1) {
+                queue.start_check(now).unwrap();
+                queue.finish_check(now, 1);
+                equation_count += coordinator_count;
+            }
+            assert!(
+                (800..=3600).contains(&equation_count),
+                "{coordinator_count}: {equation_count}"
+            );
+        }
+    }
 
     #[test]
     fn endless_urgent_checks_starve_no_other() {

@@ -1,6 +1,6 @@
 //! P4's limit on the attempts of a request while its case is undecided.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use frostproof_flow::Timers;
 use frostproof_protocol::{Hash, RequestId};
@@ -12,7 +12,6 @@ const FURTHER_ATTEMPT_COUNT: u32 = 2;
 pub(super) const HOLD_TIME: Duration = Duration::from_secs(1);
 
 struct Hold {
-    request_id: RequestId,
     /// The attempts that the request may still start.
     remaining_count: u32,
     /// The ids of the cases that the leader may open for this transcript.
@@ -22,8 +21,14 @@ struct Hold {
 /// A hold's id is the package hash of an unacknowledged transcript, or the id of an open case.
 #[derive(Default)]
 pub struct Holds {
-    holds: BTreeMap<Hash, Hold>,
+    holds: BTreeMap<(RequestId, Hash), Hold>,
+    /// By the hold's id.
+    request_ids: BTreeMap<Hash, RequestId>,
     timers: Timers<Hash>,
+}
+
+fn get_key_range(request_id: RequestId) -> RangeInclusive<(RequestId, Hash)> {
+    (request_id, Hash([0; 32]))..=(request_id, Hash([u8::MAX; 32]))
 }
 
 impl Holds {
@@ -35,11 +40,14 @@ impl Holds {
         case_id: Hash,
         request_id: RequestId,
     ) {
-        let hold = self.holds.entry(package_hash).or_insert(Hold {
-            request_id,
-            remaining_count: FURTHER_ATTEMPT_COUNT,
-            case_ids: Vec::new(),
-        });
+        let request_id = *self.request_ids.entry(package_hash).or_insert(request_id);
+        let hold = self
+            .holds
+            .entry((request_id, package_hash))
+            .or_insert(Hold {
+                remaining_count: FURTHER_ATTEMPT_COUNT,
+                case_ids: Vec::new(),
+            });
         hold.case_ids.push(case_id);
         // Each cheater of a round gets the whole time.
         self.timers.set(package_hash, now + HOLD_TIME);
@@ -47,10 +55,12 @@ impl Holds {
 
     /// The further attempts belong to the coordinator that observed the share.
     pub fn add_case(&mut self, now: Duration, case_id: Hash, request_id: RequestId) {
-        let observation = (self.holds.values()).find(|hold| hold.case_ids.contains(&case_id));
+        let request_id = *self.request_ids.entry(case_id).or_insert(request_id);
+        let observation = (self.holds.range(get_key_range(request_id)))
+            .map(|(_, hold)| hold)
+            .find(|hold| hold.case_ids.contains(&case_id));
         let remaining_count = observation.map_or(0, |hold| hold.remaining_count);
-        self.holds.entry(case_id).or_insert(Hold {
-            request_id,
+        self.holds.entry((request_id, case_id)).or_insert(Hold {
             remaining_count,
             case_ids: Vec::new(),
         });
@@ -59,19 +69,20 @@ impl Holds {
 
     pub fn remove_hold(&mut self, id: Hash) -> Option<RequestId> {
         self.timers.cancel(id);
-        Some(self.holds.remove(&id)?.request_id)
+        let request_id = self.request_ids.remove(&id)?;
+        self.holds.remove(&(request_id, id));
+        Some(request_id)
     }
 
     /// Returns `None` if the request has no hold.
     pub fn get_remaining_attempt_count(&self, request_id: RequestId) -> Option<u32> {
-        (self.holds.values())
-            .filter(|hold| hold.request_id == request_id)
-            .map(|hold| hold.remaining_count)
+        (self.holds.range(get_key_range(request_id)))
+            .map(|(_, hold)| hold.remaining_count)
             .min()
     }
 
     pub fn record_attempt(&mut self, request_id: RequestId) {
-        for hold in (self.holds.values_mut()).filter(|hold| hold.request_id == request_id) {
+        for (_, hold) in self.holds.range_mut(get_key_range(request_id)) {
             hold.remaining_count =
                 (hold.remaining_count.checked_sub(1)).expect("a held request starts no attempt");
         }

@@ -4,6 +4,7 @@ mod check_queue;
 mod culprits;
 mod holds;
 mod open_cases;
+mod permits;
 mod transcripts;
 
 pub use self::{
@@ -11,5 +12,6 @@ pub use self::{
     culprits::{Culprit, Findings, ShareCheck},
     holds::Holds,
     open_cases::OpenCases,
+    permits::Permits,
     transcripts::Transcripts,
 };

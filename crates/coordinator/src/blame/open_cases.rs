@@ -113,6 +113,11 @@ impl OpenCases {
         self.groups.contains_key(&group_index)
     }
 
+    /// Leaves out the cases that a new leader has not announced in time.
+    pub fn has_current_case(&self, now: Duration, group_index: usize) -> bool {
+        (self.groups.get(&group_index)).is_some_and(|group| group.iter_cases(now).next().is_some())
+    }
+
     /// Returns the members that may not join the next attempt of the request.
     pub fn compute_omitted_mask(
         &self,

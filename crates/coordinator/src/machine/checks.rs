@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use frostproof_flow::Cost;
-use frostproof_protocol::{MemberMask, wire::TrafficClass};
+use frostproof_protocol::{MemberMask, RequestId, wire::TrafficClass};
 
 use super::Coordinator;
 use crate::{
@@ -52,8 +52,7 @@ impl Coordinator {
     }
 
     /// P4: the request's next attempt needs members whose earlier shares must first prove valid.
-    pub(super) fn expedite_checks(&mut self, request_serial: u64) {
-        let request_id = self.requests[request_serial].dispatch.request_id;
+    pub(super) fn expedite_checks(&mut self, request_id: RequestId) {
         for round_counter in Vec::from_iter(self.attempts.iter_rounds_of_all_dispatches(request_id))
         {
             self.queue_check(round_counter, Urgency::Retry);
@@ -85,6 +84,8 @@ impl Coordinator {
         let attempt = &mut self.attempts[round_counter];
         attempt.unchecked_mask &= !reported_mask;
         attempt.has_culprit |= !reported_mask.is_empty();
+        let (request_id, group_index) = (attempt.request_id, attempt.group_index);
+        (self.permits).record_spoiled_attempt(now, request_id, group_index, reported_mask);
         let work = Work::CheckShares(ShareCheck {
             prepared: attempt
                 .prepared
@@ -115,8 +116,19 @@ impl Coordinator {
         if let Some(attempt) = self.attempts.get_mut(round_counter) {
             attempt.unchecked_mask &= !findings.checked_mask;
             attempt.has_culprit |= !findings.culprits.is_empty();
+            let proven_mask =
+                MemberMask::from_iter(findings.culprits.iter().filter_map(|(member, culprit)| {
+                    matches!(culprit, Culprit::Proven(_)).then_some(*member)
+                }));
+            let (request_id, group_index) = (attempt.request_id, attempt.group_index);
+            (self.permits).record_spoiled_attempt(now, request_id, group_index, proven_mask);
             if attempt.unchecked_mask.is_empty() {
                 self.checks.remove(round_counter);
+            }
+            if let Some(request) = self.requests.get_mut(attempt.request_serial) {
+                let culprit_mask =
+                    MemberMask::from_iter(findings.culprits.iter().map(|item| item.0));
+                request.clear_suspicions(findings.checked_mask & !culprit_mask);
             }
             for (member, culprit) in findings.culprits {
                 let failure = match culprit {

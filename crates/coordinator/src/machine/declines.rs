@@ -7,7 +7,7 @@ use frostproof_protocol::{
     wire::{CoordinatorToGateway, CoordinatorToSigner, DeclineQuery, DeclineStatus},
 };
 
-use super::Coordinator;
+use super::{Coordinator, permits::Permission};
 use crate::{AttemptKind, Output, attempts::Progress};
 
 impl Coordinator {
@@ -32,7 +32,6 @@ impl Coordinator {
         progress: &Progress,
     ) -> bool {
         let request = &self.requests[serial];
-        let usable_mask = usable_mask & !progress.unverified_mask;
         let unasked_mask = usable_mask & !request.answered_mask;
         if self.is_declined_by_policy(serial, MemberMask::EMPTY)
             || !self.is_declined_by_policy(serial, unasked_mask)
@@ -41,10 +40,19 @@ impl Coordinator {
         }
         let candidates = self.collect_candidates_except(now, serial, progress, MemberMask::EMPTY);
         let other_mask = candidates.build_mask(|item| item.has_capacity && !item.rank.is_cheater)
-            & !(unasked_mask | progress.unverified_mask);
-        (candidates.fill_set([unasked_mask, other_mask]))
-            .map(|mask| self.start_attempt(now, serial, &candidates, mask, AttemptKind::Fallback))
-            .is_some()
+            & !unasked_mask;
+        let select_set = |mask: MemberMask| {
+            (candidates.fill_set([unasked_mask & mask, other_mask & mask]))
+                .filter(|mask| !(unasked_mask & *mask).is_empty())
+        };
+        match self.obtain_permission(now, serial, unasked_mask | other_mask, select_set) {
+            Permission::Granted(mask) => {
+                self.start_attempt(now, serial, &candidates, mask, AttemptKind::Fallback);
+                true
+            }
+            Permission::Requested => true,
+            Permission::Denied => false,
+        }
     }
 
     pub(super) fn report_policy_declines(&mut self, serial: u64) {

@@ -21,6 +21,7 @@ impl Coordinator {
             GatewayToCoordinator::Leader { term } => {
                 if self.is_gateway(&key) && self.gateways.accept_leader(key, term) {
                     self.send_status(now);
+                    self.hand_over_attempts(now);
                     self.gateways.send_handover(now, self.requests.list_ids());
                     self.transcripts.handle_new_leader();
                     self.open_cases.handle_new_leader(now);
@@ -45,6 +46,16 @@ impl Coordinator {
                 if let Some(serial) = self.requests.find_serial(&request_id) {
                     self.requests.cancel(serial, &self.attempts);
                 }
+                self.cancel_permit(now, request_id);
+            }
+            GatewayToCoordinator::CountsAttempts => self.permits.record_counting_leader(),
+            GatewayToCoordinator::PermitAttempt {
+                request_id,
+                serial,
+                member_mask,
+            } => self.handle_permit(now, request_id, serial, member_mask),
+            GatewayToCoordinator::RecallPermits { request_id } => {
+                self.handle_recall(now, request_id)
             }
             GatewayToCoordinator::CaseOpened {
                 case_id,
@@ -108,6 +119,7 @@ impl Coordinator {
     }
 
     fn handle_batch(&mut self, now: Duration, batch: DispatchBatch) {
+        self.permits.record_dispatch();
         self.omissions.handle_dispatch(&batch.descriptor_hash);
         let (group_index, class) = (self.groups.find_index(&batch.descriptor_hash), batch.class);
         let group_index = group_index.filter(|_| !self.identity.is_banned);

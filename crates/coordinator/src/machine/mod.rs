@@ -7,6 +7,7 @@ mod checks;
 mod declines;
 mod expired_rounds;
 mod leader;
+mod permits;
 mod replies;
 mod scheduler;
 
@@ -22,7 +23,7 @@ use rand::{Rng, RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use crate::{
     Input, Job, JobResult, Metrics, Output, SchedulingConfig,
     attempts::Attempts,
-    blame::{CheckQueue, Holds, OpenCases, Transcripts},
+    blame::{CheckQueue, Holds, OpenCases, Permits, Transcripts},
     covering::Covering,
     gateway_watch::GatewayWatch,
     gateways::Gateways,
@@ -68,6 +69,7 @@ pub struct Coordinator {
     transcripts: Transcripts,
     holds: Holds,
     open_cases: OpenCases,
+    permits: Permits,
     omissions: Omissions,
 
     jobs: [VecDeque<Job>; 3],
@@ -109,6 +111,7 @@ impl Coordinator {
             transcripts: Transcripts::default(),
             holds: Holds::default(),
             open_cases: OpenCases::default(),
+            permits: Permits::default(),
             omissions: Omissions::default(),
             jobs: Default::default(),
             preparing_costs: [0; 3],
@@ -137,6 +140,8 @@ impl Coordinator {
         self.signers.index_manifest(&manifest);
         self.groups.index_manifest(&manifest, &mut self.signers);
         (self.open_cases).index_manifest(&manifest, self.identity.public_key);
+        let coordinators = manifest.get_document().coordinators.iter();
+        (self.checks).set_coordinator_count(coordinators.filter(|entry| !entry.retired).count());
         for signer in manifest
             .get_document()
             .signers
@@ -222,6 +227,7 @@ impl Coordinator {
         }
         self.requests.handle_timeout(now);
         self.transcripts.handle_timeout(now);
+        self.review_attempt_counts(now);
         if self.gateways.get_next_status_time() <= now {
             self.send_status(now);
         }
@@ -242,6 +248,7 @@ impl Coordinator {
             self.checks.get_next_timeout(),
             self.transcripts.get_next_timeout(),
             self.holds.get_next_timeout(),
+            self.permits.get_next_timeout(),
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -270,6 +277,7 @@ impl Coordinator {
         self.limit_unanswered_packages(now);
         self.start_check(now);
         self.send_transcripts(now);
+        self.send_attempt_reports(now);
     }
 
     fn is_gateway(&self, key: &PublicKey) -> bool {

@@ -278,6 +278,7 @@ impl Coordinator {
         }
         if !attempt.is_live {
             self.requests.enqueue(attempt.request_serial);
+            self.permits.mark_changed(attempt.request_id);
         }
         // A later dispatch of a cancelled request also waits for a failed attempt.
         if attempt.aggregation == Aggregation::Failed
@@ -331,6 +332,7 @@ impl Coordinator {
         }
         if let Some(request) = self.requests.remove_signed(attempt.request_serial) {
             self.metrics.signatures.inc();
+            self.permits.remove_request(attempt.request_id);
             let result = CoordinatorToGateway::Signed {
                 request_id: request.dispatch.request_id,
                 signature,
@@ -378,6 +380,7 @@ impl Coordinator {
         }
         self.checks.remove(round_counter);
         self.requests.enqueue(attempt.request_serial);
+        self.permits.mark_changed(attempt.request_id);
         self.attempts.remove(round_counter);
     }
 }

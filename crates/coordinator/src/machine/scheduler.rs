@@ -116,7 +116,8 @@ impl Coordinator {
             return Err(Wait::Uplink);
         }
         self.refill_pools(now, self.requests[serial].group_index);
-        let candidates = self.collect_candidates(now, serial, &progress);
+        let omitted_mask = self.requests[serial].since_dispatch.policy_declined_mask;
+        let candidates = self.collect_candidates_except(now, serial, &progress, omitted_mask);
         let capacity_mask = candidates.build_mask(|candidate| candidate.has_capacity);
         let usable_mask = candidates.build_mask(|candidate| candidate.rank.failure_count == 0);
         // Members that decline are demoted, so retries would ask them one round trip after another.
@@ -152,10 +153,14 @@ impl Coordinator {
                 && candidates.members.len() >= candidates.threshold
                 && !self.signers.is_isolated(now)
             {
-                let mask = candidates
+                candidates
                     .select_set(capacity_mask)
                     .map_err(Wait::Members)?;
-                self.start_attempt(now, serial, &candidates, mask, AttemptKind::Fallback);
+                if let Some(mask) =
+                    self.select_permitted_set(now, serial, &candidates, capacity_mask)
+                {
+                    self.start_attempt(now, serial, &candidates, mask, AttemptKind::Fallback);
+                }
             } else if !progress.is_awaiting_reply {
                 self.requests.start_backoff(now, serial);
             }
@@ -165,10 +170,10 @@ impl Coordinator {
         candidates
             .select_set(capacity_mask)
             .map_err(Wait::Members)?;
-        let Ok(mask) = candidates.select_set(capacity_mask & !progress.unverified_mask) else {
-            self.expedite_checks(serial);
+        let Some(mask) = self.select_permitted_set(now, serial, &candidates, capacity_mask) else {
             return Ok(None);
         };
+        let request = &self.requests[serial];
         if !request.since_dispatch.has_started {
             if request.class == TrafficClass::Release {
                 let mut awaited_mask = MemberMask::EMPTY;
@@ -240,6 +245,7 @@ impl Coordinator {
                 has_commitments
                     && self.requests[*serial].group_index == group_index
                     && self.can_share_selection(*serial)
+                    && (mask & !self.compute_permitted_mask(now, *serial, 1)).is_empty()
             }) else {
                 return;
             };
@@ -328,7 +334,7 @@ impl Coordinator {
                 return;
             };
             if candidates.sum_expected_stall_delays(common_mask) >= min_gain {
-                let mut candidates = self.collect_candidates(now, serial, &Progress::default());
+                let mut candidates = self.collect_extra_candidates(now, serial);
                 if let Some(mask) = select_extra_set(&mut candidates, common_mask, min_gain) {
                     common_mask &= mask;
                     selected_mask |= mask;
@@ -369,10 +375,8 @@ impl Coordinator {
         {
             return;
         }
-        let progress = (self.attempts).compute_progress(serial, request.dispatch.request_id);
-        let omitted_mask =
-            iter_late_masks().fold(progress.unverified_mask, |union, mask| union | mask);
-        let candidates = self.collect_candidates(now, serial, &Progress::default());
+        let omitted_mask = iter_late_masks().fold(MemberMask::EMPTY, |union, mask| union | mask);
+        let candidates = self.collect_extra_candidates(now, serial);
         let idle_mask = candidates.build_mask(Candidate::is_idle);
         if let Some(mask) = candidates.fill_set([idle_mask & !omitted_mask]) {
             self.start_attempt(now, serial, &candidates, mask, AttemptKind::Extra);
@@ -394,7 +398,7 @@ impl Coordinator {
             })
             .map(|candidate| (candidate.member, group.get_signer_index(candidate.member)))
             .find(|(_, signer_index)| self.signers[*signer_index].demotion.is_probe_due(now))?;
-        let candidates = self.collect_candidates(now, serial, &Progress::default());
+        let candidates = self.collect_extra_candidates(now, serial);
         let healthy_mask =
             candidates.build_mask(|item| item.has_capacity && item.rank == Rank::default());
         let mask = candidates.fill_set([MemberMask::from_member(member), healthy_mask])?;
@@ -403,14 +407,14 @@ impl Coordinator {
         Some(())
     }
 
-    fn collect_candidates(
-        &mut self,
-        now: Duration,
-        serial: u64,
-        progress: &Progress,
-    ) -> Candidates {
+    /// For an attempt beside a live one, which waits for no check and no permit.
+    fn collect_extra_candidates(&mut self, now: Duration, serial: u64) -> Candidates {
         let omitted_mask = self.requests[serial].since_dispatch.policy_declined_mask;
-        self.collect_candidates_except(now, serial, progress, omitted_mask)
+        let mut candidates =
+            self.collect_candidates_except(now, serial, &Progress::default(), omitted_mask);
+        let permitted_mask = self.compute_permitted_mask(now, serial, MAX_SET_COUNT);
+        (candidates.members).retain(|item| permitted_mask.contains(item.member));
+        candidates
     }
 
     pub(super) fn collect_candidates_except(
@@ -592,6 +596,7 @@ impl Coordinator {
             }),
             kind,
         }));
+        self.count_new_attempt(now, request_id, mask);
         self.preparing_costs[class as usize] += cost;
         let work = Work::Prepare(input, self.identity.header_signer.clone());
         self.jobs[class as usize].push_back(Job {
@@ -624,7 +629,7 @@ impl Coordinator {
         }
     }
 
-    fn report_blocked_request(&mut self, serial: u64, usable_mask: MemberMask) {
+    pub(super) fn report_blocked_request(&mut self, serial: u64, usable_mask: MemberMask) {
         if !self.warm_up.is_warm()
             || self.is_declined_by_policy(serial, MemberMask::EMPTY)
             || std::mem::replace(

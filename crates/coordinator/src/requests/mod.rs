@@ -15,7 +15,7 @@ use frostproof_protocol::{
     wire::{Credit, Dispatch, TrafficClass},
 };
 
-pub use self::request::Request;
+pub use self::request::{PermitState, Request};
 use crate::{
     attempts::{Attempts, LARGE_PACKAGE_COST},
     covering::MAX_SET_COUNT,

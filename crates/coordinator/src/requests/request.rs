@@ -27,6 +27,8 @@ pub struct Request {
     failures: BTreeMap<MemberIndex, (u16, Failure)>,
     /// The members whose next share would not show that they have recovered.
     distrusted_mask: MemberMask,
+    /// Those of them that are more than suspects.
+    culprit_mask: MemberMask,
     statement_hash: OnceCell<Hash>,
     received_at: Duration,
     pub(super) is_queued: bool,
@@ -44,6 +46,16 @@ pub struct SinceDispatch {
     pub failed_mask: MemberMask,
     /// These are selected only to fill a set that asks other members for their declines.
     pub policy_declined_mask: MemberMask,
+    pub permit_state: PermitState,
+}
+
+/// What has become of the last request for a permit of the leader (P4).
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum PermitState {
+    #[default]
+    NotRequested,
+    Requested,
+    Denied,
 }
 
 impl Request {
@@ -59,6 +71,7 @@ impl Request {
             since_dispatch: SinceDispatch::default(),
             failures: BTreeMap::new(),
             distrusted_mask: MemberMask::EMPTY,
+            culprit_mask: MemberMask::EMPTY,
             statement_hash: OnceCell::new(),
             received_at: now,
             is_queued: false,
@@ -146,16 +159,24 @@ impl Request {
         }
         self.since_dispatch.failed_mask.insert(member);
         self.since_dispatch.policy_declined_mask |= to_mask(failure == Failure::PolicyDecline);
-        self.distrusted_mask |= invalid_mask
-            | to_mask(matches!(
-                failure,
-                Failure::MalformedEnvelope | Failure::SuspectedShare
-            ));
+        self.culprit_mask |= invalid_mask | to_mask(failure == Failure::MalformedEnvelope);
+        self.distrusted_mask |= self.culprit_mask | to_mask(failure == Failure::SuspectedShare);
         if let Some(summary) = self.summaries.get_mut(summary_index) {
             summary.silent_mask = summary.silent_mask & !declined_mask
                 | to_mask(failure == Failure::MalformedEnvelope);
             summary.declined_mask |= declined_mask;
             summary.invalid_mask |= invalid_mask;
+        }
+    }
+
+    /// The shares of `valid_mask` have proven valid. Withdraws each such member's last failure, if it was a suspicion.
+    pub fn clear_suspicions(&mut self, valid_mask: MemberMask) {
+        for member in (valid_mask & self.distrusted_mask & !self.culprit_mask).iter() {
+            self.distrusted_mask.remove(member);
+            if let Some((count, Failure::SuspectedShare)) = self.failures.get_mut(&member) {
+                *count = count.saturating_sub(1);
+                self.since_dispatch.failed_mask.remove(member);
+            }
         }
     }
 

@@ -188,5 +188,6 @@ fn hidden_cheater_is_in_at_most_three_attempts_of_a_request() {
         let attempts = network.list_attempts().into_iter();
         attempts.filter(|attempt| attempt.1.contains(0_u8)).count()
     });
-    assert_eq!(spoiled_counts, [3, 3]);
+    // The third is left to the next coordinator.
+    assert_eq!(spoiled_counts, [2, 2]);
 }

@@ -96,7 +96,7 @@ pub struct Network {
     /// The last one that each gateway received.
     pub statuses: HashMap<PublicKey, CoordinatorToGateway>,
     pub retained_ids: Vec<RequestId>,
-    /// All but `Signed`, `Status` and `Retained`.
+    /// All but `Signed`, `Status`, `CountsAttempts` and `Retained`.
     pub gateway_messages: Vec<CoordinatorToGateway>,
     pub closed_links: Vec<PublicKey>,
     /// Requests for commitments, and pings.
@@ -637,6 +637,7 @@ impl Network {
                     self.signed_count += 1;
                 }
             }
+            CoordinatorToGateway::CountsAttempts => {}
             message => self.gateway_messages.push(message),
         }
     }

@@ -163,7 +163,7 @@ fn backlog_of_checks_is_bounded_and_stops_only_its_own_group() {
     {
         network.signers[index].behavior = Behavior::InvalidEnvelope;
     }
-    network.submit_requests(0, 4000);
+    network.submit_requests(0, 12_000);
     for _ in 0..30 {
         network.run_for(ms(1000));
         let attempt_count = network.get_metrics().retained_attempts.get();

@@ -2,8 +2,8 @@
 
 use frostproof_dealer::{DealerOptions, Deployment};
 use frostproof_protocol::{
-    Priority,
-    wire::{CoordinatorToGateway, GatewayToCoordinator},
+    MemberMask, Priority,
+    wire::{AttemptCounts, CoordinatorToGateway, GatewayToCoordinator},
 };
 
 use super::{
@@ -71,10 +71,10 @@ fn request_is_signed_although_a_crash_loses_its_unreported_invalid_share() {
     assert!(!is_reported_after_crash);
 }
 
-/// The leader still hears the fifth coordinator, so each lost link requires another dispatch.
+/// The leader still hears the fifth coordinator, so each lost link requires another dispatch and permit (P2).
 #[test]
 #[should_panic(expected = "known issue: a cheater spoils more than three attempts")]
-fn known_issue_k1_cheater_spoils_an_attempt_at_each_coordinator_that_cannot_report() {
+fn known_issue_k69_cheater_spoils_an_attempt_at_each_coordinator_that_cannot_report() {
     let (mut network, _) = start_network(5);
     for coordinator_index in 0..4 {
         assert_eq!(network.signed_count, 0);
@@ -89,10 +89,10 @@ fn known_issue_k1_cheater_spoils_an_attempt_at_each_coordinator_that_cannot_repo
 }
 
 /// Every set has the cheater, which another group has excluded. The leader dispatches the blocked
-/// request to each coordinator while the transcripts wait behind those of other groups.
+/// request to each coordinator while the transcripts wait behind those of other groups, and
+/// permits the cheater until three coordinators have reported it.
 #[test]
-#[should_panic(expected = "known issue: each coordinator selects a known cheater")]
-fn known_issue_k1_needed_cheater_spoils_an_attempt_at_each_coordinator() {
+fn needed_cheater_joins_no_attempt_without_a_permit() {
     let options = DealerOptions {
         group_count: 2,
         signer_count: 15,
@@ -108,8 +108,30 @@ fn known_issue_k1_needed_cheater_spoils_an_attempt_at_each_coordinator() {
         descriptor_hash: network.get_group(1).descriptor_hash,
         member: 0,
     });
+    network.broadcast_from_gateway(GatewayToCoordinator::CountsAttempts);
     network.create_request(0, Priority::Normal);
+    let request_id = network.requests[0].dispatch.request_id;
     for coordinator_index in 0..4 {
+        network.broadcast_from_gateway(GatewayToCoordinator::RecallPermits { request_id });
+        let reports = network
+            .gateway_messages
+            .iter()
+            .rev()
+            .filter_map(|message| match message {
+                CoordinatorToGateway::AttemptReport(report) => Some(report),
+                _ => None,
+            });
+        let counts =
+            AttemptCounts::from_iter(reports.take(4).map(|report| report.counts.get_mask(1)));
+        let permit = GatewayToCoordinator::PermitAttempt {
+            request_id,
+            serial: 1,
+            member_mask: !counts.get_mask(3),
+        };
+        network.deliver_input(
+            coordinator_index,
+            Input::Gateway(network.get_gateway_key(0), permit),
+        );
         for signer_index in 10..15 {
             let input = Input::Disconnected(network.get_signer_key(signer_index));
             network.deliver_input(coordinator_index, input);
@@ -119,16 +141,12 @@ fn known_issue_k1_needed_cheater_spoils_an_attempt_at_each_coordinator() {
     }
     assert!(has_transcript(&network));
     let spoiled_count = network.signers[0].package_count;
-    assert!(
-        spoiled_count <= 3,
-        "known issue: each coordinator selects a known cheater: spoiled_count is {spoiled_count}"
-    );
+    assert_eq!(spoiled_count, 3);
 }
 
 /// The leader repeats the dispatch, because five members decline and every set has the cheater.
 #[test]
-#[should_panic(expected = "known issue: delayed invalid shares spoil more than three attempts")]
-fn known_issue_k1_cheater_that_delays_its_shares_spoils_attempts_until_the_first_arrives() {
+fn cheater_that_delays_its_shares_spoils_at_most_three_attempts() {
     let (mut network, _) = start_network(1);
     network.set_behavior(10..15, Behavior::Decline);
     network.signers[0].reply_delay = ms(30_000);
@@ -141,14 +159,13 @@ fn known_issue_k1_cheater_that_delays_its_shares_spoils_attempts_until_the_first
     let spoiled_count = network.signers[0].package_count;
     assert!(
         spoiled_count <= 3,
-        "known issue: delayed invalid shares spoil more than three attempts: spoiled_count is {spoiled_count}"
+        "delayed invalid shares spoil more than three attempts: spoiled_count is {spoiled_count}"
     );
 }
 
 /// Members 0 to 2 are excluded from another group. Each set needs two of them, and only member 0 cheats.
 #[test]
-#[should_panic(expected = "known issue: a suspect's valid share does not readmit it")]
-fn known_issue_k38_suspect_with_a_valid_share_is_omitted_until_the_next_dispatch() {
+fn suspect_with_a_valid_share_joins_the_retry() {
     let mut network = Network::with_groups(create_single_set_config(), 2, 15, Cryptography::Real);
     network.set_round_trip(0..2, ms(10));
     network.start();
@@ -174,6 +191,34 @@ fn known_issue_k38_suspect_with_a_valid_share_is_omitted_until_the_next_dispatch
     network.wait_until_signed();
     assert_eq!(
         signed_count, 1,
-        "known issue: a suspect's valid share does not readmit it"
+        "a suspect's valid share does not readmit it"
     );
+}
+
+#[test]
+fn retry_of_a_shared_request_waits_for_its_permit_also_across_a_leader_change() {
+    let (mut network, _) = start_network(1);
+    network.set_behavior(0..1, Behavior::Decline);
+    let request_id = network.requests[0].dispatch.request_id;
+    let send_permit = |network: &mut Network| {
+        network.broadcast_from_gateway(GatewayToCoordinator::CountsAttempts);
+        network.broadcast_from_gateway(GatewayToCoordinator::PermitAttempt {
+            request_id,
+            serial: 1,
+            member_mask: !MemberMask::EMPTY,
+        })
+    };
+    send_permit(&mut network);
+    network.dispatch_request(0, 0);
+    for term in 2..4 {
+        network.run_for(ms(300));
+        assert_eq!(network.list_attempts().len(), 1);
+        assert!(network.gateway_messages.drain(..).any(|message| matches!(
+            message,
+            CoordinatorToGateway::AttemptReport(report) if report.candidate_mask.len() >= 10
+        )));
+        network.broadcast_from_gateway(GatewayToCoordinator::Leader { term });
+    }
+    send_permit(&mut network);
+    network.wait_until_signed();
 }

@@ -219,13 +219,18 @@ impl Blame {
         else {
             return;
         };
+        if case.send_count == 1 {
+            (context.suspects).record_case(context.now.monotonic, &context.manifest, key.accused);
+        }
         let interval =
             MIN_RESEND_INTERVAL.saturating_mul(2_u32.saturating_pow(case.send_count - 1));
         self.send_timers.set(
             key,
             context.now.monotonic + interval.min(MAX_RESEND_INTERVAL),
         );
-        self.case_budget.add_tokens(context.now.monotonic, -1.0);
+        let member_count = find_group(context, &key).map_or(1, |group| group.member_names.len());
+        self.last_case_cost = member_count as f64;
+        (self.case_budget).add_tokens(context.now.monotonic, -self.last_case_cost);
         if case.conviction.is_some() {
             self.send_case(context, key);
         } else if let Some(group) = find_group(context, &key)

@@ -21,7 +21,10 @@ use std::{
 
 use frostproof_flow::{FairQueue, Timers};
 use frostproof_node::TokenBucket;
-use frostproof_protocol::{Hash, PublicKey, RequestId, RoundId, wire::GatewayToCoordinator};
+use frostproof_protocol::{
+    Hash, PublicKey, RequestId, RoundId,
+    wire::{GatewayToCoordinator, LEADER_VERIFICATIONS, MEMBER_VERIFICATIONS},
+};
 use frostproof_store::{CaseKey, CaseRecord, MemberKey};
 
 use self::{
@@ -40,11 +43,6 @@ pub(crate) use self::{
 };
 use crate::context::Context;
 
-/// Each member verifies a case once, so groups of 15 spend under 5,000 verifications in any second.
-const CASES_PER_SECOND: f64 = 250.0;
-const CASE_BURST_SIZE: f64 = 64.0;
-/// Several coordinators may report one member, and only one of those cases is sent.
-const JUDGEMENTS_PER_CASE: f64 = 2.0;
 /// Leaves the other cores to the signature checks.
 const MAX_RUNNING_JUDGEMENT_COUNT: usize = 2;
 
@@ -67,7 +65,10 @@ pub(crate) struct Blame {
     headers: HeaderLog,
     budgets: FailureBudgets,
     verification_budget: TokenBucket,
+    /// In verifications, of which a case costs one for each member.
     case_budget: TokenBucket,
+    /// The cost of the last case that was sent, which the budget must hold again before the next.
+    last_case_cost: f64,
     judgements: VecDeque<Judgement>,
     running_judgement_count: usize,
 }
@@ -90,10 +91,14 @@ impl Blame {
             budgets: FailureBudgets::default(),
             due_cases: FairQueue::default(),
             verification_budget: TokenBucket::new(
-                JUDGEMENTS_PER_CASE * CASES_PER_SECOND,
-                JUDGEMENTS_PER_CASE * CASE_BURST_SIZE,
+                LEADER_VERIFICATIONS.count_per_second,
+                LEADER_VERIFICATIONS.burst_count,
             ),
-            case_budget: TokenBucket::new(CASES_PER_SECOND, CASE_BURST_SIZE),
+            case_budget: TokenBucket::new(
+                MEMBER_VERIFICATIONS.count_per_second,
+                MEMBER_VERIFICATIONS.burst_count,
+            ),
+            last_case_cost: 1.0,
             judgements: VecDeque::new(),
             running_judgement_count: 0,
         }
@@ -107,7 +112,7 @@ impl Blame {
             .is_none_or(|case| case.record.case_id != record.case_id)
         {
             self.remove_case(context, key);
-            self.insert_case(CaseState::new(record, None));
+            self.insert_case(context, CaseState::new(record, None));
         }
         let case = self.cases.get_mut(&key).expect("the case was inserted");
         (case.is_proposed, case.is_committed) = (true, true);
@@ -132,12 +137,22 @@ impl Blame {
         context.send_to_all_coordinators(&GatewayToCoordinator::CaseClosed {
             case_id: record.case_id,
         });
-        let request_id = record.case.proof.package.request_id;
-        (!self.has_case(request_id)).then_some(request_id)
+        self.find_released_request(&record)
     }
 
-    fn has_case(&self, request_id: RequestId) -> bool {
-        (self.cases.values()).any(|case| case.record.case.proof.package.request_id == request_id)
+    /// Returns the request of a removed case, unless another case of its group is about it too.
+    fn find_released_request(&self, record: &CaseRecord) -> Option<RequestId> {
+        let request_id = record.case.proof.package.request_id;
+        let [first, last] = [0, u8::MAX].map(|byte| CaseKey {
+            accused: MemberKey {
+                member: byte,
+                ..record.key.accused
+            },
+            coordinator_key: PublicKey([byte; 32]),
+        });
+        (self.cases.range(first..=last))
+            .all(|(_, case)| case.record.case.proof.package.request_id != request_id)
+            .then_some(request_id)
     }
 
     /// Returns the requests that no longer have a case.
@@ -146,9 +161,9 @@ impl Blame {
         context: &mut Context,
         accused: MemberKey,
     ) -> Vec<RequestId> {
-        self.discard_cases(context, |case| {
-            !case.is_committed && case.record.key.accused == accused
-        })
+        let void_cases = (self.iter_member_cases(accused)).filter(|(_, case)| !case.is_committed);
+        let keys = Vec::from_iter(void_cases.map(|(key, _)| *key));
+        self.discard_cases(context, keys)
     }
 
     /// Returns the requests that no longer have a case.
@@ -157,26 +172,18 @@ impl Blame {
         context: &mut Context,
         coordinator_key: PublicKey,
     ) -> Vec<RequestId> {
-        self.discard_cases(context, |case| {
-            !case.is_proposed && case.get_coordinator_key() == coordinator_key
-        })
+        let void_cases = (self.cases.iter())
+            .filter(|(_, case)| !case.is_proposed && case.get_coordinator_key() == coordinator_key);
+        let keys = Vec::from_iter(void_cases.map(|(key, _)| *key));
+        self.discard_cases(context, keys)
     }
 
     /// Forgets cases that will never be committed.
-    fn discard_cases(
-        &mut self,
-        context: &mut Context,
-        is_void: impl Fn(&CaseState) -> bool,
-    ) -> Vec<RequestId> {
-        let void_cases = self.cases.iter().filter(|(_, case)| is_void(case));
-        let mut request_ids = Vec::new();
-        for key in void_cases.map(|(key, _)| *key).collect::<Vec<_>>() {
-            let record = self.remove_case(context, key);
-            request_ids.extend(record.map(|record| record.case.proof.package.request_id));
-        }
+    fn discard_cases(&mut self, context: &mut Context, keys: Vec<CaseKey>) -> Vec<RequestId> {
+        let records =
+            Vec::from_iter((keys.into_iter()).filter_map(|key| self.remove_case(context, key)));
         self.send_acknowledgements(context);
-        request_ids.retain(|id| !self.has_case(*id));
-        request_ids
+        Vec::from_iter((records.iter()).filter_map(|record| self.find_released_request(record)))
     }
 
     pub(crate) fn send_cases_to_coordinator(
@@ -194,7 +201,7 @@ impl Blame {
             self.can_judge()
                 .then(|| self.verification_budget.get_refill_time(1.0)),
             self.can_send_case()
-                .then(|| self.case_budget.get_refill_time(1.0)),
+                .then(|| self.case_budget.get_refill_time(self.last_case_cost)),
             self.send_timers.get_next_deadline(),
             self.decision_timers.get_next_deadline(),
             self.save_timers.get_next_deadline(),
@@ -218,7 +225,7 @@ impl Blame {
             self.queue_case(now, key);
         }
         while self.can_send_case()
-            && self.case_budget.has_tokens(now, 1.0)
+            && self.case_budget.has_tokens(now, self.last_case_cost)
             && let Some((_, key)) = self.due_cases.pop()
         {
             self.send_due_case(context, key);
@@ -292,12 +299,13 @@ impl Blame {
         self.judgements.push_back(judgement);
     }
 
-    fn insert_case(&mut self, case: CaseState) {
+    fn insert_case(&mut self, context: &mut Context, case: CaseState) {
         let CaseRecord {
             key,
             case_id,
             case: content,
         } = &*case.record;
+        (context.suspects).record_case(context.now.monotonic, &context.manifest, key.accused);
         self.case_keys_by_id.insert(*case_id, *key);
         self.case_keys_by_round
             .entry(content.header.body.round_id)
@@ -306,8 +314,11 @@ impl Blame {
         self.cases.insert(*key, case);
     }
 
-    fn remove_case(&mut self, context: &Context, key: CaseKey) -> Option<Arc<CaseRecord>> {
+    fn remove_case(&mut self, context: &mut Context, key: CaseKey) -> Option<Arc<CaseRecord>> {
         let record = self.cases.remove(&key)?.record;
+        if self.iter_member_cases(key.accused).next().is_none() {
+            context.suspects.remove_accused(key.accused);
+        }
         // Leaders of two releases may have stored one proof under two keys.
         let duplicate_key = (self.iter_member_cases(key.accused))
             .find_map(|(key, case)| (case.record.case_id == record.case_id).then_some(*key));

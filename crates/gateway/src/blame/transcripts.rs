@@ -163,7 +163,7 @@ impl Blame {
                 None => ProposalKind::FirstCase,
                 Some(_) => ProposalKind::FurtherCase,
             };
-            self.insert_case(CaseState::new(record, Some(conviction)));
+            self.insert_case(context, CaseState::new(record, Some(conviction)));
             self.submit_proposal(context, key, kind);
         }
     }

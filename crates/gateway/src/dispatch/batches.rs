@@ -270,8 +270,11 @@ impl Dispatcher {
         let size = batch.requests.len();
         context.metrics.dispatches.inc_by(size as u64);
         self.coordinators.record_dispatch(index);
+        for request in &batch.requests {
+            self.permit_dispatch(context, request.request_id, index);
+        }
         if is_representative {
-            self.start_shadow_request(context, lane.0, index, &batch);
+            self.start_shadow_request(context, lane.0, index, &mut batch);
         }
         context.send_dispatch(self.coordinators[index].key, batch);
         size
@@ -285,9 +288,12 @@ impl Dispatcher {
             SizeClass::Large => self.coordinators[index].window.get_held_bytes(),
         };
         let size_bytes = pending.get_size_bytes();
+        let round_trip = self.coordinators[index].distance.get_round_trip();
         Timeouts {
             // A coordinator's own timeout allows for twice the bytes, and its retry should precede a hedge.
-            hedge: self.groups.get_timeout(pending, 2 * size_bytes),
+            // So should its announcement of a third attempt (P4).
+            hedge: (self.groups.get_timeout(pending, 2 * size_bytes))
+                .max(2 * round_trip.unwrap_or_default().min(FULL_TIMEOUT)),
             lease: (self
                 .groups
                 .get_timeout(pending, preceding_bytes + size_bytes))

@@ -54,6 +54,7 @@ impl Dispatcher {
             return;
         };
         self.coordinators.disconnect(index);
+        (self.permits).remove_coordinator(context.now.monotonic, index);
         self.fail_over_requests(context, index, Health::Failed);
         for id in Vec::from_iter(self.coordinators[index].request_ids.iter().copied()) {
             self.set_dispatch_state(id, index, DispatchState::Closed);
@@ -138,8 +139,11 @@ impl Dispatcher {
             if !state.request_ids.contains(&request_id) {
                 context.send_to_coordinator(state.key, GatewayToCoordinator::Cancel { request_id });
             }
+            self.count_retained_request(context, request_id, index);
         }
-        self.coordinators[index].may_report_retained = false;
+        if std::mem::take(&mut self.coordinators[index].may_report_retained) {
+            self.finish_handover(context);
+        }
     }
 
     /// Treats the request as dispatched, within the coordinator's credit. A false claim therefore

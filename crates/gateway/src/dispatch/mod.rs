@@ -13,6 +13,7 @@ mod groups;
 mod hedges;
 mod links;
 mod live_calls;
+mod permits;
 mod queues;
 mod refusals;
 mod release_detector;
@@ -45,6 +46,7 @@ use self::{
     deadlines::Deadlines,
     groups::{GroupIndex, Groups},
     hedges::Hedges,
+    permits::Permits,
     queues::{ByClass, Queues},
     refusals::Refusals,
     request::{DispatchState, PendingRequest, Stage},
@@ -102,6 +104,7 @@ pub(crate) struct Dispatcher {
     /// The signed single requests whose commit ends a measurement for `backfill_window`.
     committing_samples: HashMap<RequestId, CommittingSample>,
     hedges: Hedges,
+    permits: Permits,
     timers: Timers<Timer>,
     shared_timers: SharedTimers,
     deadlines: Deadlines,
@@ -295,6 +298,7 @@ impl Dispatcher {
         self.hedges.remove(pending.group_index, &request_id);
         pending.cancel_timer(&mut self.shared_timers, &mut self.timers);
         self.substitutes.remove_request(&request_id);
+        self.permits.remove_request(&request_id);
         self.deadlines.remove_request(pending.key.sequence);
         while let Some(record) =
             (pending.dispatches.iter()).find(|record| record.get_state() != DispatchState::Closed)

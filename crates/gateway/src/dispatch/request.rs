@@ -43,7 +43,7 @@ pub(super) struct PendingRequest {
     pub dispatches: SmallVec<[DispatchRecord; 1]>,
     pub dispatch_count: u32,
     /// An earlier leader may have sent it to any coordinator.
-    is_inherited: bool,
+    pub is_inherited: bool,
     pub has_failed: bool,
     /// From then on, the circuit breaker releases it for one dispatch at a time.
     pub was_suspended: bool,

@@ -28,7 +28,7 @@ impl Dispatcher {
         context: &mut Context,
         group_index: GroupIndex,
         selected_index: CoordinatorIndex,
-        batch: &DispatchBatch,
+        batch: &mut DispatchBatch,
     ) {
         let due = self.coordinators.iter_responsive().find(|(index, state)| {
             !state.is_preferred()
@@ -48,11 +48,14 @@ impl Dispatcher {
                 group_index,
                 sent_at,
             });
+            // P4: the copy takes the attempt that a third covering set would.
+            batch.allows_extra_sets = false;
             let copy = DispatchBatch {
                 class: TrafficClass::Single,
                 requests: batch.requests[..1].to_vec(),
                 ..*batch
             };
+            self.permit_shadow_request(context, copy.requests[0].request_id, index);
             context.send_dispatch(self.coordinators[index].key, copy);
         }
     }

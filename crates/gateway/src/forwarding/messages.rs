@@ -48,6 +48,10 @@ pub enum FollowerToLeader {
 }
 
 impl WireMessage for LeaderToFollower {
+    fn needs_version_5(&self) -> bool {
+        matches!(self, Self::ToCoordinator(_, message) if message.needs_version_5())
+    }
+
     fn get_payload_owner(&self) -> Option<Hash> {
         match self {
             Self::ToCoordinator(_, message) => message.get_payload_owner(),
@@ -57,6 +61,10 @@ impl WireMessage for LeaderToFollower {
 }
 
 impl WireMessage for FollowerToLeader {
+    fn needs_version_5(&self) -> bool {
+        matches!(self, Self::FromCoordinator(_, message) if message.needs_version_5())
+    }
+
     fn get_payload_owner(&self) -> Option<Hash> {
         match self {
             Self::FromCoordinator(_, message) => message.get_payload_owner(),

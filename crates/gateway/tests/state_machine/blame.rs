@@ -1,7 +1,7 @@
 use std::{ops::Range, time::Duration};
 
 use frostproof_evidence::{
-    fixture::{FixtureRound, derive_node_key},
+    fixture::{Fixture, FixtureRound, derive_node_key},
     verify_exclusion,
 };
 use frostproof_gateway::{Document, Output};
@@ -321,6 +321,28 @@ fn cases_beyond_a_burst_of_64_are_sent_at_250_per_second() {
             expected_count
         );
     }
+}
+
+#[test]
+fn cases_of_groups_of_64_cost_their_members_under_5000_verifications_in_a_second() {
+    let mut harness = Harness::with_fixture(Store::create_in_memory(), Fixture::new(6, 64, 33, 64));
+    for index in 3..6 {
+        let round = (harness.fixture).create_round(&format!("group-{index}"), 0..33, b"m", index);
+        for member in 0..33 {
+            submit_transcript(&mut harness, &round, &round.create_invalid_proof(member));
+        }
+    }
+    assert_eq!(harness.reader.get_open_case_count(), 99);
+    harness.advance_clock(999);
+    let counts = harness.outputs.iter().map(|output| match output {
+        Output::SendDocument(keys, Document::Case(_)) => keys.len(),
+        _ => 0,
+    });
+    let verification_count = counts.sum::<usize>();
+    assert!(
+        (4000..5000).contains(&verification_count),
+        "{verification_count}"
+    );
 }
 
 #[test]

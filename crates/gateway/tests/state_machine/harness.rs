@@ -67,7 +67,10 @@ impl Harness {
 
     /// The groups from `group-3` on have real shares too.
     pub fn with_group_count(store: Store<MemoryBackend>, group_count: usize) -> Self {
-        let fixture = Fixture::new(group_count, 16, 10, 15);
+        Self::with_fixture(store, Fixture::new(group_count, 16, 10, 15))
+    }
+
+    pub fn with_fixture(store: Store<MemoryBackend>, fixture: Fixture) -> Self {
         let mut document = fixture.manifest.get_document().clone();
         for group in &mut document.groups[1..3] {
             group.group_key = get_node_key(&group.id);

@@ -20,6 +20,7 @@ mod large_cases;
 mod large_deployments;
 mod large_requests;
 mod objections;
+mod permits;
 mod repeated_denials;
 mod returned_exclusions;
 mod running_time;

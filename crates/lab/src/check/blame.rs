@@ -154,6 +154,7 @@ impl BlameCheck<'_> {
             .filter(|entry| !self.conditions.is_honest(&entry.name)))
         .map(|entry| entry.key.to_string())
         .collect();
+        (self.digest.cheater_attempts).check_requests(self.manifest, self.conditions, report);
         (self.digest.cheater_attempts).check_all_coordinators(
             |key| !malicious_keys.contains(key),
             &observation_times,

@@ -1,16 +1,16 @@
-//! P4: unless S2 requires it, an honest coordinator lets one cheater spoil at most three attempts
-//! of a dispatch, whether or not it has seen an invalid share yet. Once f + 1 honest members have
-//! accused the cheater, that limit holds for the request's attempts in flight and its later ones
-//! together, at any coordinators. It is not applied if no spoiled attempt starts later, since the
-//! cheater can hold back any number of shares until it is accused.
+//! P4: one cheater spoils at most three attempts of a request, at all honest coordinators together.
+//!
+//! Only a fault can hide an attempt from that count, so the attempts that one may have hidden get two
+//! weaker checks. Unless S2 requires it, a cheater spoils at most three of one dispatch. And once f + 1
+//! honest members have accused it, the limit holds for the attempts in flight and the later ones together.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use frostproof_protocol::{Group, Manifest, MemberMask, Name};
 
 use super::{
-    CheckReport, NodeRecords, Promise,
+    CheckReport, Conditions, NodeRecords, Promise,
     digest::{
         Membership, RequestFingerprint, RoundFingerprint, compute_fingerprint,
         compute_round_fingerprint,
@@ -114,6 +114,39 @@ impl CheaterAttempts {
         self.dispatches.extend(other.dispatches);
     }
 
+    /// Counts each attempt unless a fault may have hit a link between its coordinator and the cheater or a gateway.
+    pub fn check_requests(
+        &self,
+        manifest: &Manifest,
+        conditions: &Conditions,
+        report: &mut CheckReport,
+    ) {
+        let document = manifest.get_document();
+        if (document.gateways.iter()).any(|entry| conditions.is_disturbed(&entry.name)) {
+            return;
+        }
+        let counted_keys = HashSet::<_>::from_iter(
+            (document.coordinators.iter())
+                .filter(|entry| {
+                    conditions.is_honest(&entry.name) && !conditions.is_disturbed(&entry.name)
+                })
+                .filter(|entry| {
+                    (conditions.delivery_exceptions.iter()).all(|item| item.node_key != entry.key)
+                })
+                .map(|entry| entry.key.to_string()),
+        );
+        for (((group, member), _), shares) in &self.spoiled_requests {
+            let shares =
+                (shares.iter()).filter(|share| counted_keys.contains(&share.coordinator_key));
+            let count = HashSet::<_>::from_iter(shares.map(|share| share.round)).len();
+            if count > MAX_SPOILED_COUNT && !conditions.is_disturbed(member) {
+                let description =
+                    format!("{member} spoiled {count} attempts of one request of {group}");
+                report.add_violation(Promise::P4Spoiled, description);
+            }
+        }
+    }
+
     /// `observation_times` has the time of each cheater's accusation by f + 1 honest members.
     pub fn check_all_coordinators(
         &self,
@@ -139,7 +172,7 @@ impl CheaterAttempts {
                 report.add_violation(Promise::P4Spoiled, description);
             } else if shares.count() > MAX_SPOILED_COUNT {
                 report.add_note(
-                    "requests with over three spoiled attempts, some before the accusations",
+                    "requests with over three spoiled attempts, some hidden by a fault",
                     1,
                 );
             }

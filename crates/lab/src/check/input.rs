@@ -44,6 +44,9 @@ pub struct Conditions {
     pub behaviors: BTreeMap<String, BTreeSet<String>>,
     /// Nodes that lost their memory at least once, and with it any report not yet delivered.
     pub crashed_nodes: BTreeSet<String>,
+    /// Nodes that any fault has hit. It may have hidden an attempt from the leader's count (P4).
+    #[serde(default)]
+    pub disturbed_nodes: BTreeSet<String>,
     /// Nodes that returned with an empty or old disk.
     #[serde(default)]
     pub stale_disk_nodes: BTreeSet<String>,
@@ -98,6 +101,7 @@ impl Conditions {
     pub fn add_fault(&mut self, fault: &Fault, nodes: &[String]) {
         use crate::faults::FaultAction::{Cut, Pause, Rollback, Wipe};
 
+        self.disturbed_nodes.extend(nodes.iter().cloned());
         if fault.action.is_crash() {
             self.crashed_nodes.extend(nodes.iter().cloned());
         }
@@ -113,6 +117,10 @@ impl Conditions {
     pub(super) fn is_honest(&self, node: &str) -> bool {
         let mut names = self.behaviors.get(node).into_iter().flatten();
         names.all(|name| HONEST_BEHAVIORS.contains(&name.as_str()))
+    }
+
+    pub(super) fn is_disturbed(&self, node: &str) -> bool {
+        self.disturbed_nodes.contains(node) || self.crashed_nodes.contains(node)
     }
 
     /// Returns whether the node is honest and reachable at the end.

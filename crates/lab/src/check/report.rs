@@ -30,7 +30,7 @@ pub enum Promise {
     P4Selection,
     /// At most two further attempts start before the case is decided.
     P4Attempts,
-    /// One cheater spoils at most three attempts of a dispatch, unless S2 requires more.
+    /// One cheater spoils at most three attempts of a request, unless a fault hides some from the leader.
     P4Spoiled,
     P5,
     P6,

@@ -376,13 +376,17 @@ fn selection_of_a_seen_cheater_breaks_p4_unless_no_other_set_exists() {
 }
 
 #[test]
-fn fourth_attempt_with_an_unseen_cheater_breaks_p4_unless_no_other_set_exists() {
-    for (count, usable_mask, expected) in [
-        (3, 0x7ff, &[][..]),
-        (4, 0x7ff, &[P4Spoiled]),
-        (4, 0x3ff, &[]),
+fn fourth_attempt_with_an_unseen_cheater_breaks_p4_unless_a_fault_may_hide_a_needed_one() {
+    for (count, usable_mask, disturbed_node, expected) in [
+        (3, 0x7ff, "coordinator-0", &[][..]),
+        (4, 0x7ff, "coordinator-0", &[P4Spoiled]),
+        (4, 0x3ff, "coordinator-0", &[]),
+        (4, 0x3ff, "signer-0", &[]),
+        (4, 0x3ff, "signer-1", &[P4Spoiled]),
+        (2, 0x3ff, "signer-1", &[]),
     ] {
         assert_broken(expected, |test| {
+            (test.history.conditions.disturbed_nodes).insert(disturbed_node.to_owned());
             for counter in 10..10 + count {
                 test.add_attempt("coordinator-0", counter.into(), 0)
                     .usable_mask = MemberMask::from_bits(usable_mask);

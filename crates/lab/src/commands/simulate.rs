@@ -5,7 +5,7 @@ use std::{cell::Cell, num::NonZeroUsize, path::PathBuf, process::ExitCode};
 use anyhow::{Context, Result};
 
 use super::print_report;
-use crate::simulator::{run_isolation_seed, run_seed, run_seeds};
+use crate::simulator::{run_isolation_seed, run_needed_cheater_seed, run_seed, run_seeds};
 
 thread_local! {
     static CURRENT_SEED: Cell<u64> = const { Cell::new(0) };
@@ -26,6 +26,9 @@ pub struct Arguments {
     /// Search for bursts and misbehavior in one group that delay other groups
     #[arg(long)]
     isolation: bool,
+    /// Search for a fourth spoiled attempt in groups that have no set without a cheater
+    #[arg(long, conflicts_with = "isolation")]
+    needed_cheater: bool,
     /// Print every message, commit and fault to standard error
     #[arg(long, conflicts_with = "count")]
     trace: bool,
@@ -52,6 +55,8 @@ impl Arguments {
             CURRENT_SEED.set(seed);
             let run = if self.isolation {
                 run_isolation_seed
+            } else if self.needed_cheater {
+                run_needed_cheater_seed
             } else {
                 run_seed
             };

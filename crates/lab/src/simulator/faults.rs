@@ -125,6 +125,7 @@ impl Simulation {
         if self.log.leader == Some(node) && !self.nodes[node].is_running() {
             self.schedule_election();
         }
+        (self.conditions.disturbed_nodes).insert(self.nodes[node].name.to_string());
         let role = self.nodes[node].role;
         self.record_occurrence(&format!("fault: {name}, {role:?}"), node);
     }

@@ -271,8 +271,9 @@ impl Simulation {
             Process::Gateway(replica) if replica.term.is_some_and(|term| term <= number) => replica,
             process => return self.nodes[index].process = process,
         };
-        self.nodes[index].process =
-            self.create_standby(index, replica.store, replica.applied_count);
+        let mut standby = self.create_standby(index, replica.store, replica.applied_count);
+        standby.update_replica(|next| next.gateway.inherit_transfer_counts(&replica.gateway));
+        self.nodes[index].process = standby;
         if self.log.leader.is_some_and(|leader| leader != index) {
             self.record_occurrence("log: two leaders at once", index);
         }

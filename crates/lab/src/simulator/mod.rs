@@ -12,6 +12,7 @@ mod editions;
 mod faults;
 mod isolation;
 mod log;
+mod needed_cheaters;
 mod network;
 mod node;
 mod objections;
@@ -97,6 +98,11 @@ pub fn run_seed(seed: u64, is_traced: bool) -> SeedReport {
 /// As [`run_seed`], for the search for isolation faults.
 pub fn run_isolation_seed(seed: u64, is_traced: bool) -> SeedReport {
     Simulation::new_for_isolation(seed, is_traced).run(Simulation::check_isolation)
+}
+
+/// As [`run_seed`], for groups that have no set without a cheater.
+pub fn run_needed_cheater_seed(seed: u64, is_traced: bool) -> SeedReport {
+    Simulation::new_for_needed_cheater(seed, is_traced).run(Simulation::check_needed_cheater)
 }
 
 /// Runs `seeds` on `thread_count` threads, and calls `run` for each.

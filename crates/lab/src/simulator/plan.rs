@@ -21,6 +21,9 @@ const GROUP_SIZES: [(u8, usize, u32); 6] = [
     (10, 15, 3),
 ];
 
+/// The jitter of a longer delay makes the leader take working coordinators for silent ones.
+pub(super) const MAX_STEADY_LINK_DELAY: Duration = Duration::from_millis(50);
+
 #[derive(Debug)]
 pub(super) struct Plan {
     pub dealer: DealerOptions,

@@ -22,7 +22,7 @@ use super::{
     log::{Log, Proposal},
     network::Network,
     node::{Node, NodeEvent, NodeIndex, create_nodes},
-    plan::Plan,
+    plan::{MAX_STEADY_LINK_DELAY, Plan},
     publisher::replace_client_by_job,
     revocations::PERMANENT_TOKEN,
     running_time::TimeMonitor,
@@ -111,11 +111,16 @@ impl Simulation {
             .then(|| replace_client_by_job(&mut deployment));
         let manifest = Arc::new(deployment.to_manifest());
         let behaviors = draw_behaviors(&mut rng, &plan, &manifest);
+        let disturbed_nodes = (manifest.get_document().coordinators.iter())
+            .filter(|_| plan.max_link_delay > MAX_STEADY_LINK_DELAY)
+            .map(|entry| entry.name.to_string())
+            .collect();
         let mut simulation = Self {
             manifest,
             job,
             conditions: Conditions {
                 case_delivery_ms: plan.get_delivery_bound_ms(),
+                disturbed_nodes,
                 ..Conditions::from_behaviors(&behaviors)
             },
             nodes: create_nodes(&deployment),

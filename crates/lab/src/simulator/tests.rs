@@ -91,6 +91,13 @@ fn first_isolation_seeds_pass() {
 }
 
 #[test]
+fn needed_cheater_spoils_at_most_three_attempts_of_a_request() {
+    let summary = run_seeds(0..40, 4, |seed| run_needed_cheater_seed(seed, false)).unwrap();
+    assert_eq!(summary.failure_count, 0, "{summary}");
+    assert!(summary.counters.0["checked: P4Spoiled"] > 40, "{summary}");
+}
+
+#[test]
 fn rollback_phase_fails_only_without_the_witnesses_checkpoints() {
     let count_failures = |are_checkpoints_reported| {
         let run_phase = |seed| {

@@ -59,6 +59,16 @@ impl Simulation {
         }
     }
 
+    /// Decides the promises that unfinished work cannot break.
+    pub fn check_safety(&mut self) -> Result<(), String> {
+        let report = check_history(&self.collect_history());
+        self.count_checks(&report);
+        match report.has_safety_violation() {
+            true => Err(describe_violations(&report)),
+            false => Ok(()),
+        }
+    }
+
     fn has_unfinished_client(&self) -> bool {
         (self.clients.requests.iter()).any(|request| !request.is_finished)
     }

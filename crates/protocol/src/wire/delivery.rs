@@ -15,6 +15,11 @@ pub trait WireMessage: BorshSerialize + Sized {
         None
     }
 
+    /// Returns whether releases up to 0.4.0 cannot decode the message. It is dropped on their links.
+    fn needs_version_5(&self) -> bool {
+        false
+    }
+
     /// Returns the descriptor hash of the group whose payload the message carries. Later messages
     /// may overtake such a message.
     fn get_payload_owner(&self) -> Option<Hash> {
@@ -78,6 +83,13 @@ impl WireMessage for SignerToCoordinator {
 }
 
 impl WireMessage for GatewayToCoordinator {
+    fn needs_version_5(&self) -> bool {
+        matches!(
+            self,
+            Self::CountsAttempts | Self::PermitAttempt { .. } | Self::RecallPermits { .. }
+        )
+    }
+
     fn convert_to_version_3(&self) -> Option<Vec<Self>> {
         match self {
             Self::OmitMembers { .. } | Self::Ping { .. } | Self::SignerStalled(_) => {
@@ -104,6 +116,16 @@ impl WireMessage for GatewayToCoordinator {
 }
 
 impl WireMessage for CoordinatorToGateway {
+    fn needs_version_5(&self) -> bool {
+        matches!(
+            self,
+            Self::CountsAttempts
+                | Self::AttemptReport(_)
+                | Self::ThirdAttempt { .. }
+                | Self::SharedRequest(_)
+        )
+    }
+
     fn convert_to_version_3(&self) -> Option<Vec<Self>> {
         match self {
             Self::SignerStalled(_) => Some(Vec::new()),

@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{DeclineQuery, DeclineReason, DeclineStatus, TrafficClass};
+use super::{AttemptCounts, DeclineQuery, DeclineReason, DeclineStatus, TrafficClass};
 use crate::{
     Hash, Identifier, MemberIndex, MemberMask, PolicyDecline, Priority, PublicKey, RequestId,
     RequesterSignature, Signature, Signed, Statement, Transcript,
@@ -74,6 +74,20 @@ pub enum GatewayToCoordinator {
     },
     /// Relays another coordinator's [`CoordinatorToGateway::SignerStalled`].
     SignerStalled(PublicKey),
+    /// Follows `Leader`, if the leader and each link on the way know the next two messages.
+    CountsAttempts,
+    /// P4: one more attempt of the request may select from `member_mask`, and no other may start.
+    /// Precedes each dispatch but a request's first, and answers an [`AttemptReport`] that has candidates.
+    PermitAttempt {
+        request_id: RequestId,
+        /// Increases with each such message of a term.
+        serial: u64,
+        member_mask: MemberMask,
+    },
+    /// Another coordinator has the request too. The receiver answers with an [`AttemptReport`].
+    RecallPermits {
+        request_id: RequestId,
+    },
 }
 
 /// Requests of one group and one class.
@@ -152,7 +166,9 @@ pub enum CoordinatorToGateway {
     },
     /// A hint that fewer than t members are usable here, or that the queue is full. The gateway
     /// tries the next coordinator without waiting for its timeout.
-    Unable { request_id: RequestId },
+    Unable {
+        request_id: RequestId,
+    },
     /// Resent until acknowledged.
     Transcript(Box<Transcript>),
     // Tag 4 was the heartbeat of release 0.1.0.
@@ -167,7 +183,9 @@ pub enum CoordinatorToGateway {
     },
     /// Ends the answer to [`GatewayToCoordinator::Leader`], after the recent results. Lists the
     /// requests that are still running, which the leader adopts or cancels.
-    Retained { request_ids: Vec<RequestId> },
+    Retained {
+        request_ids: Vec<RequestId>,
+    },
     /// Every set needs a member that is offline or has failed this request. Sent once per dispatch.
     /// The coordinator keeps the request, and retries it with backoff.
     Blocked {
@@ -194,6 +212,29 @@ pub enum CoordinatorToGateway {
     },
     /// An unverified hint that the signer with this operator key has just missed a timeout.
     SignerStalled(PublicKey),
+    /// Starts the answer to [`GatewayToCoordinator::Leader`], if the coordinator obeys permits.
+    CountsAttempts,
+    AttemptReport(AttemptReport),
+    /// P4: a covering set of a first dispatch is the third unverified attempt of these members.
+    ThirdAttempt {
+        request_id: RequestId,
+        member_mask: MemberMask,
+    },
+    /// To each gateway but the leader: a member may have three attempts of this request. If the
+    /// receiver comes to lead, it permits no further one before it has the reports.
+    SharedRequest(RequestId),
+}
+
+/// P4: the sender starts no further attempt of the request without a new permit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AttemptReport {
+    pub request_id: RequestId,
+    /// Of the last [`GatewayToCoordinator::PermitAttempt`] for any request, or 0 before the first.
+    pub serial: u64,
+    /// The attempts in which each member's share is missing, unchecked or invalid.
+    pub counts: AttemptCounts,
+    /// Unless it is empty, the sender waits for a permit for t of these members.
+    pub candidate_mask: MemberMask,
 }
 
 /// The fields of [`CoordinatorToGateway::Signed`].

@@ -1,5 +1,6 @@
 //! The messages on the three kinds of link. Each frame holds one Borsh-encoded message.
 
+mod attempt_counts;
 mod audit_head;
 mod delivery;
 mod dispatch;
@@ -8,11 +9,13 @@ mod observation;
 mod sign_batch;
 mod signing;
 mod traffic_class;
+mod verification_budget;
 mod witness;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+pub use attempt_counts::*;
 pub use audit_head::*;
 pub use delivery::WireMessage;
 pub use dispatch::*;
@@ -21,6 +24,7 @@ pub use observation::*;
 pub use sign_batch::*;
 pub use signing::*;
 pub use traffic_class::TrafficClass;
+pub use verification_budget::*;
 pub use witness::*;
 
 use crate::{DecodeError, PayloadLimit};

@@ -300,6 +300,7 @@ impl Signer {
         }
         self.handle_job_timeouts();
         self.process_deliveries();
+        self.record_pending_rounds();
         self.serve_links();
         self.check_small_proofs();
         self.load_unlisted_bundle();
@@ -391,10 +392,7 @@ impl Signer {
     /// Returns the monotonic time of the next [`Signer::handle_timeout`] call. It is never earlier
     /// than the time of the last input.
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        if self.has_link_work()
-            || self.proof_queue.has_small_proofs()
-            || !self.actions.inputs.is_empty()
-        {
+        if self.has_link_work() || !self.actions.inputs.is_empty() {
             return Some(self.now.monotonic);
         }
         let deadlines = [
@@ -409,6 +407,7 @@ impl Signer {
             self.hook_queue.poll_deadline,
             self.job_tokens.get_deadline(),
             self.get_header_expiry_deadline(),
+            self.get_proof_deadline(),
         ];
         let link_deadlines = (self.links.values())
             .flat_map(|link| [link.pool.get_deadline(), link.get_large_request_deadline()]);

@@ -1,14 +1,18 @@
 //! The checks of a case or a bundle that hash its message. Those of a large one run on another
-//! thread, and those of small ones alternate with slices of rounds, so that no round waits long (P9).
+//! thread, and those of small ones yield to the rounds, so that no round waits long (P9).
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use frostproof_evidence::{
     ExclusionError, ProvenExclusion, ProvenInvalid, Verdict, authenticate_header, judge_share,
     verify_exclusion_of_known_proof, verify_header,
 };
 use frostproof_flow::{Cost, FairQueue, ROUND_COST, compute_cost};
-use frostproof_protocol::{Canonical, Case, CommitmentPackage, Evidence, Hash, wire::TrafficClass};
+use frostproof_node::TokenBucket;
+use frostproof_protocol::{
+    Canonical, Case, CommitmentPackage, Evidence, Hash,
+    wire::{MEMBER_VERIFICATIONS, TrafficClass},
+};
 
 use super::{
     Job, Output, Signer, recent_map::RecentMap, request_queue::MAX_SMALL_COST,
@@ -22,6 +26,12 @@ const MAX_QUEUED_COST: Cost = 128 << 20;
 pub(super) const RECENT_CASE_COUNT: usize = (MAX_QUEUED_COST / ROUND_COST) as usize;
 /// The leader waits for answers and not for bundles, of which a slice checks one.
 const CASES_PER_SLICE: usize = 2;
+/// While rounds are pending, they get this many times as long as the last slice's checks took.
+const PAUSE_FACTOR: u32 = 7;
+/// Rounds count as pending for this long after the last, since a release leaves gaps for syncs and round trips.
+const BUSY_TIME: Duration = Duration::from_millis(200);
+/// The upper bound keeps a stall of the process from delaying an exclusion.
+const PAUSE_RANGE: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(500)];
 
 /// By case id. `None` is a share that is not proven invalid.
 pub(super) type Convictions = RecentMap<Hash, Option<ProvenInvalid>>;
@@ -51,18 +61,39 @@ enum CheckedProof {
     Bundle(Evidence, BundleCheck),
 }
 
-#[derive(Default)]
+enum Pause {
+    /// With the start of the last slice's checks. The next slice shows how long they took.
+    Unmeasured(Duration),
+    Until(Duration),
+}
+
 pub(super) struct ProofQueue {
     /// Each is by descriptor hash, so that one group's proofs delay no other's exclusion.
     large_proofs: FairQueue<Hash, Proof>,
     small_cases: FairQueue<Hash, Proof>,
     small_bundles: FairQueue<Hash, Proof>,
     is_job_running: bool,
+    pause: Pause,
+    /// No pause lasts beyond this.
+    busy_until: Duration,
+    /// The leader sends cases at this pace. It holds again for members that all end a backlog at once.
+    case_budget: TokenBucket,
 }
 
-impl ProofQueue {
-    pub fn has_small_proofs(&self) -> bool {
-        !self.small_cases.is_empty() || !self.small_bundles.is_empty()
+impl Default for ProofQueue {
+    fn default() -> Self {
+        Self {
+            large_proofs: FairQueue::default(),
+            small_cases: FairQueue::default(),
+            small_bundles: FairQueue::default(),
+            is_job_running: false,
+            pause: Pause::Until(Duration::ZERO),
+            busy_until: Duration::ZERO,
+            case_budget: TokenBucket::new(
+                MEMBER_VERIFICATIONS.count_per_second,
+                MEMBER_VERIFICATIONS.burst_count,
+            ),
+        }
     }
 }
 
@@ -176,15 +207,53 @@ impl Signer {
         }
     }
 
+    /// Returns when the next small proof is due, which may be in the past.
+    pub(super) fn get_proof_deadline(&self) -> Option<Duration> {
+        let queue = &self.proof_queue;
+        // A bundle that overtook its case would verify the share outside the budget.
+        let refill_time = match (queue.small_cases.is_empty(), queue.small_bundles.is_empty()) {
+            (true, true) => return None,
+            (true, false) => Duration::ZERO,
+            (false, _) => queue.case_budget.get_refill_time(1.0),
+        };
+        Some(match queue.pause {
+            Pause::Unmeasured(_) => Duration::ZERO,
+            Pause::Until(time) => time.min(queue.busy_until).max(refill_time),
+        })
+    }
+
+    /// Call it before a slice serves its rounds.
+    pub(super) fn record_pending_rounds(&mut self) {
+        if self.get_proof_deadline().is_some() && self.has_live_arithmetic() {
+            self.proof_queue.busy_until = self.now.monotonic + BUSY_TIME;
+        }
+    }
+
     /// Runs the share of one slice.
     pub(super) fn check_small_proofs(&mut self) {
+        if let Pause::Unmeasured(started_at) = self.proof_queue.pause {
+            let duration = self.now.monotonic.saturating_sub(started_at) * PAUSE_FACTOR;
+            let duration = duration.clamp(PAUSE_RANGE[0], PAUSE_RANGE[1]);
+            self.proof_queue.pause = Pause::Until(self.now.monotonic + duration);
+        }
+        if (self.get_proof_deadline()).is_none_or(|time| self.now.monotonic < time) {
+            return;
+        }
         for _ in 0..CASES_PER_SLICE {
-            if let Some((_, case)) = self.proof_queue.small_cases.pop() {
+            if let Some((descriptor_hash, case)) = self.proof_queue.small_cases.pop() {
+                let group = self.keyring.manifest.get_group_by_hash(&descriptor_hash);
+                let member_count = group.map_or(1, |group| group.member_names.len());
+                (self.proof_queue.case_budget)
+                    .add_tokens(self.now.monotonic, -(member_count as f64));
                 self.check_proof(case);
             }
         }
         if let Some((_, bundle)) = self.proof_queue.small_bundles.pop() {
             self.check_proof(bundle);
+        }
+        // Without a backlog no slice may follow soon, and the next case need not wait.
+        if self.get_proof_deadline().is_some() {
+            self.proof_queue.pause = Pause::Unmeasured(self.now.monotonic);
         }
     }
 

@@ -197,7 +197,7 @@ impl Signer {
     }
 
     /// Rounds that wait for the policy or the disk leave the cores free.
-    fn has_live_arithmetic(&self) -> bool {
+    pub(super) fn has_live_arithmetic(&self) -> bool {
         [TrafficClass::Single, TrafficClass::Release]
             .into_iter()
             .any(|class| {

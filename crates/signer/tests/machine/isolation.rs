@@ -458,6 +458,10 @@ fn round_does_not_wait_for_a_backlog_of_small_cases_and_each_share_is_verified_o
 
     harness.run_until_idle();
     assert!(find_share_index(&harness, counters[0]).is_some());
+    // All members may end their backlogs together, so each keeps the pace of the leader's cases.
+    let member_count = harness.peers.manifest.get_document().signers.len() as u64;
+    assert!(harness.metrics.share_verifications.get() * member_count < 1000);
+    (0..2000).for_each(|_| harness.advance_time(Duration::from_millis(1)));
     assert_eq!(harness.metrics.accusations.get(), CASE_COUNT as u64);
     assert_eq!(harness.bundles.len(), 1);
     assert_eq!(harness.metrics.share_verifications.get(), CASE_COUNT as u64);
@@ -465,8 +469,7 @@ fn round_does_not_wait_for_a_backlog_of_small_cases_and_each_share_is_verified_o
 
 /// Counts work and not time: the checks run on the signing thread, so each one delays the rounds.
 #[test]
-#[should_panic(expected = "known issue: a backlog of cases slows the rounds of another group")]
-fn known_issue_k2_backlog_of_cases_slows_the_rounds_of_another_group() {
+fn backlog_of_cases_yields_to_the_rounds_of_another_group() {
     const ROUND_COUNT: usize = 100;
     let mut harness = start_with_policy("");
     let commitment = harness.get_pool(0).pop_front().unwrap();
@@ -488,6 +491,6 @@ fn known_issue_k2_backlog_of_cases_slows_the_rounds_of_another_group() {
     let verification_count = harness.metrics.share_verifications.get();
     assert!(
         verification_count < 10,
-        "known issue: a backlog of cases slows the rounds of another group: {verification_count} share verifications preceded the last share"
+        "{verification_count} share verifications preceded the last share"
     );
 }

@@ -450,7 +450,7 @@ fn round_does_not_wait_for_a_backlog_of_small_cases_and_bundles() {
     assert!(harness.metrics.accusations.get() > 0);
     assert!(!harness.bundles.is_empty());
 
-    harness.run_until_idle();
+    (0..40).for_each(|_| harness.advance_time(Duration::from_millis(1)));
     assert_eq!(harness.metrics.share_verifications.get(), 40);
     let accused_ids = take_messages(&mut harness).into_iter().map(|message| {
         let SignerToGateway::CaseAnswer {
@@ -486,7 +486,7 @@ fn second_header_does_not_wait_for_a_backlog_of_cases() {
             (take_messages(&mut harness).iter())
                 .any(|message| matches!(message, SignerToGateway::Equivocation(_)))
         );
-        harness.run_until_idle();
+        harness.advance_time(Duration::from_secs(1));
         assert_eq!(harness.metrics.accusations.get(), 20);
     }
 }
@@ -527,7 +527,7 @@ fn bundle_needs_no_second_share_verification_after_300_cases() {
     let peers = harness.peers.clone();
     let cases = create_cases(&peers, 300);
     queue_from_leader(&mut harness, cases.iter().map(wrap_case));
-    harness.run_until_idle();
+    (0..2000).for_each(|_| harness.advance_time(Duration::from_millis(1)));
     let evidence = peers.create_exclusion(cases[0].proof.clone());
     harness.send_from_gateway(0, GatewayToSigner::Evidence(evidence));
     assert_eq!(harness.bundles.len(), 1);

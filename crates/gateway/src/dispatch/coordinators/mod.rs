@@ -79,7 +79,8 @@ pub(super) struct CoordinatorState {
     /// Whether backfill avoids it, so that no live package queues behind backfill's on its links.
     pub is_reserved: bool,
     pub distance: Distance,
-    is_connected: bool,
+    pub is_connected: bool,
+    pub obeys_permits: bool,
     health: Health,
     liveness: Liveness,
     pub rating: Rating,
@@ -104,6 +105,7 @@ impl Coordinators {
             is_reserved: false,
             distance: Distance::default(),
             is_connected: true,
+            obeys_permits: false,
             health: Health::Heard,
             liveness: Liveness::new(&self.clock, now),
             rating: Rating::default(),
@@ -230,6 +232,19 @@ impl Coordinators {
     ) -> impl Iterator<Item = (CoordinatorIndex, &CoordinatorState)> + Clone {
         (self.states.iter().enumerate())
             .filter(|(_, state)| state.is_connected && state.health == Health::Heard)
+    }
+
+    /// Returns the age of this term, while some responsive coordinator has not sent `Retained`.
+    pub(super) fn get_handover_duration(&self, now: Duration) -> Option<Duration> {
+        (self
+            .iter_responsive()
+            .any(|(_, state)| state.may_report_retained))
+        .then(|| now.saturating_sub(self.term_started_at))
+    }
+
+    pub(super) fn is_working(&self, index: CoordinatorIndex) -> bool {
+        let state = &self[index];
+        state.is_connected && state.health == Health::Heard && state.has_ready_signers
     }
 
     pub(super) fn is_any_heard(&self, now: Duration) -> bool {
@@ -393,6 +408,11 @@ impl CoordinatorState {
     /// Returns whether it is known to sign, if perhaps late. That suffices for backfill.
     pub(super) fn is_proven(&self) -> bool {
         self.has_ready_signers && !self.rating.is_unproven()
+    }
+
+    /// Returns whether it has answered the announcement as a coordinator up to release 0.4.0 does.
+    pub(super) fn ignores_permits(&self) -> bool {
+        !self.may_report_retained && !self.obeys_permits
     }
 
     pub(super) fn has_ignored_dispatch(&self) -> bool {

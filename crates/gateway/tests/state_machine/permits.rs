@@ -1,0 +1,203 @@
+//! P4: the leader's count of the attempts that each member of a request may have spoiled.
+
+use frostproof_gateway::Output;
+use frostproof_protocol::{
+    MemberMask, PublicKey, RequestId,
+    wire::{AttemptCounts, AttemptReport, CoordinatorToGateway, GatewayToCoordinator},
+};
+
+use crate::{
+    blame::{create_round, submit_transcript},
+    harness::{Harness, NO_DEADLINE},
+};
+
+const ALL_MEMBERS: MemberMask = MemberMask::from_bits(0x7fff);
+const FIRST_SET: MemberMask = MemberMask::from_bits(0x3ff);
+const FIRST_MEMBER: MemberMask = MemberMask::from_bits(1);
+
+/// One request, with the coordinator of its first dispatch and the other one.
+struct Scenario {
+    harness: Harness,
+    request_id: RequestId,
+    coordinators: [PublicKey; 2],
+}
+
+impl Scenario {
+    fn new() -> Self {
+        let mut harness = Harness::new();
+        for key in harness.coordinators {
+            finish_handover(&mut harness, key);
+        }
+        harness.advance_clock(100);
+        let request_id = harness.submit_request("group-0", "a", NO_DEADLINE);
+        let mut coordinators = harness.coordinators;
+        coordinators.sort_by_key(|key| *key != harness.dispatches[0].0);
+        Self {
+            harness,
+            request_id,
+            coordinators,
+        }
+    }
+
+    fn wait_for_second_dispatch(&mut self) {
+        while self.harness.dispatches.len() < 2 {
+            self.harness.advance_clock(1);
+        }
+    }
+
+    fn announce_third_attempt(&mut self, member_mask: MemberMask) {
+        let message = CoordinatorToGateway::ThirdAttempt {
+            request_id: self.request_id,
+            member_mask,
+        };
+        (self.harness).send_as_coordinator(self.coordinators[0], message);
+    }
+
+    fn send_report(&mut self, index: usize, masks: &[MemberMask], candidate_mask: MemberMask) {
+        let report = AttemptReport {
+            request_id: self.request_id,
+            serial: u64::MAX,
+            counts: AttemptCounts::from_iter(masks.iter().copied()),
+            candidate_mask,
+        };
+        let message = CoordinatorToGateway::AttemptReport(report);
+        (self.harness).send_as_coordinator(self.coordinators[index], message);
+    }
+
+    /// Returns the members of all permits that the coordinator got since the last call.
+    fn take_permitted_mask(&mut self, index: usize) -> MemberMask {
+        let mut mask = MemberMask::EMPTY;
+        for output in self.harness.outputs.drain(..) {
+            if let Output::SendToCoordinator(key, message) = output
+                && let GatewayToCoordinator::PermitAttempt { member_mask, .. } = message
+                && key == self.coordinators[index]
+            {
+                mask |= member_mask;
+            }
+        }
+        mask
+    }
+
+    /// Returns the whole seconds until the second coordinator, which needs the first set, gets it.
+    fn measure_wait_for_first_set(&mut self, claimed_masks: &[MemberMask]) -> Option<usize> {
+        (0..30).position(|_| {
+            self.harness.outputs.clear();
+            self.send_report(0, claimed_masks, MemberMask::EMPTY);
+            self.send_report(1, &[], FIRST_SET);
+            let is_permitted = self.take_permitted_mask(1) == FIRST_SET;
+            self.harness.advance_clock(1000);
+            is_permitted
+        })
+    }
+}
+
+fn finish_handover(harness: &mut Harness, key: PublicKey) {
+    harness.send_as_coordinator(key, CoordinatorToGateway::CountsAttempts);
+    let request_ids = Vec::new();
+    harness.send_as_coordinator(key, CoordinatorToGateway::Retained { request_ids });
+}
+
+#[test]
+fn hedge_gets_the_third_attempt_at_once_and_a_fourth_only_after_a_valid_share() {
+    let mut scenario = Scenario::new();
+    assert_eq!(scenario.take_permitted_mask(0), MemberMask::EMPTY);
+    scenario.wait_for_second_dispatch();
+    let request_id = scenario.request_id;
+    let recall = GatewayToCoordinator::RecallPermits { request_id };
+    let recall = Output::SendToCoordinator(scenario.coordinators[0], recall);
+    assert!(scenario.harness.outputs.contains(&recall));
+    assert_eq!(scenario.take_permitted_mask(1), ALL_MEMBERS);
+
+    scenario.send_report(0, &[FIRST_MEMBER; 2], MemberMask::EMPTY);
+    scenario.send_report(1, &[FIRST_MEMBER], FIRST_SET);
+    assert_eq!(scenario.take_permitted_mask(1), MemberMask::EMPTY);
+    scenario.send_report(0, &[FIRST_MEMBER], MemberMask::EMPTY);
+    assert_eq!(scenario.take_permitted_mask(1), FIRST_SET);
+}
+
+#[test]
+fn hedge_omits_the_members_of_three_covering_sets() {
+    let mut scenario = Scenario::new();
+    scenario.announce_third_attempt(FIRST_MEMBER);
+    scenario.wait_for_second_dispatch();
+    assert_eq!(scenario.take_permitted_mask(1), ALL_MEMBERS & !FIRST_MEMBER);
+}
+
+#[test]
+fn failover_waits_for_no_claim_of_the_failed_coordinator() {
+    for is_link_closed in [false, true] {
+        let mut scenario = Scenario::new();
+        scenario.announce_third_attempt(ALL_MEMBERS);
+        let (harness, key) = (&mut scenario.harness, scenario.coordinators[0]);
+        harness.paused_coordinator = Some(key);
+        if is_link_closed {
+            harness.gateway.handle_disconnect(harness.get_now(), key);
+        }
+        scenario.wait_for_second_dispatch();
+        assert_eq!(scenario.take_permitted_mask(1), ALL_MEMBERS);
+    }
+}
+
+#[test]
+fn false_claim_delays_another_coordinator_by_one_timeout() {
+    let mut scenario = Scenario::new();
+    scenario.announce_third_attempt(ALL_MEMBERS);
+    scenario.wait_for_second_dispatch();
+    assert_eq!(
+        scenario.measure_wait_for_first_set(&[ALL_MEMBERS; 3]),
+        Some(5)
+    );
+    assert_eq!(scenario.harness.reader.get_open_case_count(), 0);
+}
+
+#[test]
+fn accused_gets_no_second_attempt_while_its_case_is_new_and_never_a_fourth() {
+    for (spoiled_count, expected) in [(1, Some(5)), (3, None)] {
+        let mut scenario = Scenario::new();
+        scenario.wait_for_second_dispatch();
+        let round = create_round(&scenario.harness, b"m", 0);
+        submit_transcript(
+            &mut scenario.harness,
+            &round,
+            &round.create_invalid_proof(0),
+        );
+        let claimed_masks = vec![FIRST_MEMBER; spoiled_count];
+        assert_eq!(
+            scenario.measure_wait_for_first_set(&claimed_masks),
+            expected
+        );
+    }
+}
+
+#[test]
+fn new_leader_waits_for_reports_only_if_the_request_may_have_three_attempts() {
+    for (is_shared, expected) in [(false, ALL_MEMBERS), (true, MemberMask::EMPTY)] {
+        let mut scenario = Scenario::new();
+        scenario.harness.start_standby();
+        if is_shared {
+            let message = CoordinatorToGateway::SharedRequest(scenario.request_id);
+            (scenario.harness).send_as_coordinator(scenario.coordinators[1], message);
+        }
+        scenario.harness.start_term();
+        scenario.wait_for_second_dispatch();
+        let index = usize::from(scenario.harness.dispatches[1].0 == scenario.coordinators[1]);
+        assert_eq!(scenario.take_permitted_mask(index), expected);
+    }
+}
+
+#[test]
+fn new_leader_counts_the_reports_of_all_coordinators_before_it_permits_an_attempt() {
+    for (spoiled_count, expected) in [(2, FIRST_SET), (3, MemberMask::EMPTY)] {
+        let mut scenario = Scenario::new();
+        scenario.harness.change_leader();
+        scenario.send_report(1, &[], FIRST_SET);
+        finish_handover(&mut scenario.harness, scenario.coordinators[1]);
+        assert_eq!(scenario.take_permitted_mask(1), MemberMask::EMPTY);
+        scenario.send_report(0, &vec![FIRST_MEMBER; spoiled_count], MemberMask::EMPTY);
+        finish_handover(&mut scenario.harness, scenario.coordinators[0]);
+        assert_eq!(
+            scenario.take_permitted_mask(1) & FIRST_MEMBER,
+            expected & FIRST_MEMBER
+        );
+    }
+}
