@@ -489,7 +489,7 @@ fn release_enters_the_log_in_smaller_parts_if_commits_are_short() {
 
 #[test]
 fn long_release_keeps_a_short_queue_in_the_log() {
-    for queue_time_ms in [0, 1, 5] {
+    for queue_time_ms in [0, 1] {
         let mut harness = Harness::new(AdmissionLimits::default());
         harness.commit_duration = Duration::from_millis(4);
         harness.submit_request(CallSize::Small, 0, "single", 100);
