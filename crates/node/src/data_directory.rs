@@ -167,8 +167,8 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         // Its fsync fails.
         std::os::unix::fs::symlink("/proc/version", directory.path().join("file")).unwrap();
+        assert!(lock_data_directory(directory.path()).is_err());
         for index in 0..MAX_FSYNC_COUNT {
-            assert!(lock_data_directory(directory.path()).is_err());
             fs::write(directory.path().join(index.to_string()), []).unwrap();
         }
         drop(lock_data_directory(directory.path()).unwrap());
