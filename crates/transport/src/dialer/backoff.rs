@@ -17,8 +17,8 @@ use crate::LinkOptions;
 const URGENT_BACKOFF: Duration = Duration::from_millis(250);
 /// With this many links to interchangeable peers, the node can still lose two.
 const SUFFICIENT_LINK_COUNT: usize = 3;
-/// A further link waits for up to this many further backoffs. The handshakes and nonce pools of a restarted
-/// listener then take a part of its peers' CPUs, and not all (`journal/decisions/zone-return.md`).
+/// A further link waits for up to this many further backoffs, within the longest one. The handshakes of a listener
+/// that restarts quickly then take a part of its peers' CPUs, and not all (`journal/decisions/zone-return.md`).
 const MAX_EXTRA_BACKOFF_FACTOR: f64 = 3.0;
 /// The links of hung peers stay up. So the extra backoff ends when no link has received a frame for this long.
 const MAX_SILENCE: Duration = Duration::from_secs(1);
@@ -125,7 +125,8 @@ impl Backoff {
         self.deadlines = Some(Deadlines {
             urgent: now + URGENT_BACKOFF.mul_f64(jitter),
             regular,
-            extended: regular + self.delay.mul_f64(extra_factor),
+            extended: (regular + self.delay.mul_f64(extra_factor))
+                .min(now + self.max_delay.mul_f64(jitter)),
         });
         self.delay = self.delay.saturating_mul(2).min(self.max_delay);
     }
@@ -271,18 +272,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: a restarted listener waits for an extended backoff")]
-    async fn known_issue_k11_busy_links_delay_the_reconnection_to_a_restarted_listener() {
+    async fn busy_links_delay_no_reconnection_beyond_the_longest_backoff() {
         let group = DialerGroup::for_interchangeable_peers();
         let _links = Vec::from_iter((0..SUFFICIENT_LINK_COUNT).map(|_| group.count_link()));
         let max_delay = LinkOptions::default().max_reconnect_backoff;
-        // Each of these dialers exceeds the limit with a probability of more than a half.
         for _ in 0..100 {
             let delay = measure_delay(&start_backoff(&group, max_delay)).await;
-            assert!(
-                delay <= 2 * max_delay,
-                "known issue: a restarted listener waits for an extended backoff: {delay:?}"
-            );
+            assert!(delay <= max_delay, "{delay:?}");
         }
     }
 }
