@@ -28,7 +28,7 @@ If the head file goes back with the log, the disk equals that of a signer that w
 | question | choice | what lost |
 | --- | --- | --- |
 | Who keeps the head | Each gateway, in memory and in a file that it rewrites at most every 10 s. | The replicated log: 500 commands a second from 2,500 busy signers, and a rollback of the registry's site would take them too. Memory alone fails when a whole site loses power, which is when a disk loses a synced write. |
-| When it is sent | 200 ms after a sync, at most every 5 s, and never by an idle signer. | With each share: a signature for each round, and the coordinator would have to pass it on. |
+| When it is sent | 200 ms after a sync, at most every 5 s, and at a stop. Never by an idle signer. | With each share: a signature for each round, and the coordinator would have to pass it on. |
 | Whether a start waits for it | No. The signer may continue the shorter chain, so it looks for the hash in its segment. | Waiting lets a silent registry stop a signer. Comparing only positions misses a log that has grown past the lost head. |
 | How the loss is recorded | A file in `audit/`. | A new segment that continues from the lost hash, as above. The chain may have forked by then, and the writer would have to stop for it. |
 | Old heads that a registry replays | Each head has the count of recorded rollbacks, and one below the log's is ignored. | A list of lost heads grows with each replay. |

@@ -1072,10 +1072,13 @@ async fn endless_sequence_discards_no_request_while_no_coordinator_runs() {
     }
 }
 
-/// Returns how many calls the client makes to each of two gateways that give no list, for `cause`.
-async fn count_history_calls(cause: &'static str) -> [usize; 2] {
-    let script =
-        move |_: &ReceivedCall, _| Json(json!({"page": null, "detail": cause})).into_response();
+/// Each of two gateways gives no list, four times for `cause` and then for the cause `final`. Returns how
+/// many calls the client makes to each before it reports `expected_cause`.
+async fn count_history_calls(cause: &'static str, expected_cause: &str) -> [usize; 2] {
+    let script = move |_: &ReceivedCall, index| {
+        let detail = if index < 4 { cause } else { "final" };
+        Json(json!({"page": null, "detail": detail})).into_response()
+    };
     let gateways = [start_gateway(script).await, start_gateway(script).await];
     let query = HistoryQuery {
         group: "group-0".parse().unwrap(),
@@ -1086,14 +1089,14 @@ async fn count_history_calls(cause: &'static str) -> [usize; 2] {
     let client = create_client(&[&gateways[0].0, &gateways[1].0]);
     let member = "signer-0".parse().unwrap();
     let answer = client.get_history_page(&member, &query).await.unwrap();
-    assert_eq!(answer, Err(cause.to_owned()));
+    assert_eq!(answer, Err(expected_cause.to_owned()));
     gateways.map(|(_, log)| log.lock().unwrap().len())
 }
 
 #[tokio::test]
 async fn history_query_is_repeated_at_a_busy_member() {
     start_virtual_clock();
-    let call_counts = count_history_calls("16 other queries are waiting").await;
+    let call_counts = count_history_calls("16 other queries are waiting", "final").await;
     assert!(call_counts.iter().sum::<usize>() > 3, "{call_counts:?}");
 }
 
@@ -1104,7 +1107,7 @@ async fn history_query_is_repeated_at_each_gateway_that_may_have_a_link() {
         "it is not connected to this gateway",
         "its link to this gateway has closed",
     ] {
-        let call_counts = count_history_calls(cause).await;
+        let call_counts = count_history_calls(cause, cause).await;
         assert!(!call_counts.contains(&0), "{call_counts:?}");
     }
 }

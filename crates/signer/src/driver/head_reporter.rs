@@ -17,7 +17,7 @@ use frostproof_transport::{Link, LinkId};
 use tokio::{
     sync::{Notify, mpsc, watch},
     task::spawn_blocking,
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use crate::audit::{LogHead, Rollback, record_rollback};
@@ -26,6 +26,8 @@ use crate::audit::{LogHead, Rollback, record_rollback};
 const REPORT_DELAY: Duration = Duration::from_millis(200);
 /// So that 2,500 busy signers send a gateway 500 heads a second.
 const MIN_REPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// For the last report, which a hung disk or link must not keep a signer running for.
+const STOP_TIMEOUT: Duration = Duration::from_millis(500);
 /// Covers the heads that a restarted gateway has not saved. An older one costs a read of its segment.
 const KNOWN_HEAD_COUNT: usize = 16;
 
@@ -152,13 +154,34 @@ impl HeadReporter {
         loop {
             self.report_due.notified().await;
             sleep(REPORT_DELAY).await;
-            let reporter = self.clone();
-            if let Ok(Some(head)) = spawn_blocking(move || reporter.read_head()).await
-                && self.send_head(head)
-            {
+            if self.report_head().await {
                 sleep(MIN_REPORT_INTERVAL - REPORT_DELAY).await;
             }
         }
+    }
+
+    /// Call it after the log's last write.
+    pub async fn report_last_head(self: &Arc<Self>) {
+        let report = async {
+            if self.report_head().await {
+                let links = Vec::from_iter(
+                    self.lock_links()
+                        .values()
+                        .map(|gateway| gateway.link.clone()),
+                );
+                for link in links {
+                    link.wait_until_drained().await;
+                }
+            }
+        };
+        let _ = timeout(STOP_TIMEOUT, report).await;
+    }
+
+    /// Returns whether a gateway lacked the head.
+    async fn report_head(self: &Arc<Self>) -> bool {
+        let reporter = self.clone();
+        let head = spawn_blocking(move || reporter.read_head()).await;
+        head.ok().flatten().is_some_and(|head| self.send_head(head))
     }
 
     /// Returns `None` for a log without a record. Blocks.

@@ -180,7 +180,7 @@ async fn serve(
         history,
         bundles,
         storage: storage.clone(),
-        heads,
+        heads: heads.clone(),
         vm_generation,
         approvals_watch,
         job_directory: config.data_dir.join("jobs"),
@@ -262,6 +262,7 @@ async fn serve(
     event_loop.cancel_hook_queries().await;
     tokio::task::yield_now().await;
     storage.stop();
+    heads.report_last_head().await;
     Ok(())
 }
 

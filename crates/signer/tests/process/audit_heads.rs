@@ -145,3 +145,15 @@ async fn queries_of_one_group_leave_room_for_another() {
     send_query(&cluster, 200, 1);
     receive_answer(&mut cluster, 200).await.unwrap();
 }
+
+#[tokio::test]
+async fn signer_reports_its_last_record_when_it_stops() {
+    let mut cluster = Cluster::start("").await;
+    sign_file(&mut cluster, "first").await;
+    return_head(&cluster, None);
+    let first_head = receive_head(&mut cluster).await;
+    sign_file(&mut cluster, "last").await;
+    cluster.send_signal(Signal::TERM);
+    assert!(receive_head(&mut cluster).await.body.line_count > first_head.body.line_count);
+    assert!(cluster.wait_for_exit().await.success());
+}
