@@ -1,5 +1,7 @@
 # Restarts of coordinators and signers
 
+[restart-backlog.md](restart-backlog.md) has the later trace on separate machines, and the changes that followed.
+
 **Problem.** After all coordinators restarted, the longest wait was [the downtime and 1.9 s](coordinator-batches.md), against a limit of 1 s. A rolling restart may add 200 ms. `mass-restart` and `rolling-restart` now cover these roles.
 
 | cause | change |
