@@ -14,6 +14,7 @@ mod bytes_types;
 mod descriptor;
 mod encoding;
 pub mod json;
+mod large_bytes;
 mod manifest;
 mod member_mask;
 mod names;
@@ -35,6 +36,7 @@ pub use bytes_types::{
 pub use descriptor::{Enrollment, GroupDescriptor, MAX_MEMBER_COUNT, Member, MemberIndex};
 pub use ed25519_dalek::SigningKey;
 pub use encoding::{Canonical, DecodeError};
+pub use large_bytes::deserialize_large_bytes;
 pub use manifest::{
     Content, CoordinatorEntry, EditionChange, EditionHeader, FormerGateway, GatewayEntry, Group,
     GroupEntry, MANIFEST_VERSION, Manifest, ManifestDocument, ManifestError, MemberEntry, Peer,

@@ -173,6 +173,7 @@ pub enum DigestAlgorithm {
 pub enum Statement {
     Dsse {
         payload_type: String,
+        #[borsh(deserialize_with = "crate::deserialize_large_bytes")]
         #[serde(with = "base64_bytes")]
         payload: Bytes,
     },
@@ -183,6 +184,7 @@ pub enum Statement {
         digest: Bytes,
     },
     Raw {
+        #[borsh(deserialize_with = "crate::deserialize_large_bytes")]
         #[serde(with = "base64_bytes")]
         payload: Bytes,
     },
@@ -207,6 +209,7 @@ pub enum OpenpgpStatement {
 #[serde(deny_unknown_fields)]
 pub struct OpenpgpDocument {
     pub created_unix_seconds: u32,
+    #[borsh(deserialize_with = "crate::deserialize_large_bytes")]
     #[serde(with = "base64_bytes")]
     pub payload: Bytes,
 }

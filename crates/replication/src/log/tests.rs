@@ -359,6 +359,19 @@ async fn writer_extends_a_full_segment_until_maintenance_has_prepared_the_next()
 }
 
 #[test]
+fn writer_keeps_its_buffer_between_commands_of_the_largest_size() {
+    let directory = TempDir::new().unwrap();
+    let log = open_log(&directory);
+    let sizes_bytes = [crate::MAX_COMMAND_BYTES, 100, crate::MAX_COMMAND_BYTES];
+    let capacities = (0..).zip(sizes_bytes).map(|(index, size_bytes)| {
+        write_entries(&log, &[build_entry(1, index, size_bytes)]);
+        log.0.writer.lock().as_ref().unwrap().buffer.capacity()
+    });
+    let capacities = Vec::from_iter(capacities);
+    assert_eq!(capacities, [capacities[0]; 3]);
+}
+
+#[test]
 fn log_without_its_newest_segments_is_damaged() {
     let (directory, _) = create_log(100);
     for path in &list_segments(&directory)[2..] {

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use super::index::Location;
 use super::pool::{FullSegment, SegmentPool};
 use super::segment::{FIRST_FRAME_OFFSET, LogMetadata, Record, Segment};
-use crate::types::{LogId, get_next_index};
+use crate::types::{LogId, MAX_COMMAND_BYTES, get_next_index};
 
-const MAX_IDLE_BUFFER_BYTES: usize = 8 << 20;
+/// Holds the largest command. Growing the buffer for each would delay every commit by its page faults.
+const MAX_IDLE_BUFFER_BYTES: usize = 2 * MAX_COMMAND_BYTES;
 /// Filling a segment with zeros takes dozens of syncs, for which every commit would wait. So until
 /// the next one is ready, a segment grows to this multiple of its capacity.
 const MAX_GROWTH_FACTOR: u64 = 4;
@@ -48,7 +49,7 @@ pub(super) struct Writer {
     current: Option<OpenSegment>,
     /// Reflects the written records only.
     metadata: LogMetadata,
-    buffer: Vec<u8>,
+    pub(super) buffer: Vec<u8>,
 }
 
 impl Writer {

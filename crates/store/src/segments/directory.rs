@@ -22,7 +22,7 @@ use crate::{
 pub(crate) const DIRECTORY_NAME: &str = "segments";
 const TEMPORARY_DIRECTORY_NAME: &str = "partial";
 /// A commit of the replicated log, which shares the disk, queues behind this much at most.
-pub(crate) const SYNC_INTERVAL_BYTES: usize = 2 << 20;
+pub(crate) const SYNC_INTERVAL_BYTES: usize = 1 << 20;
 
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
