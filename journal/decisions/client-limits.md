@@ -11,9 +11,9 @@ Only the chosen ones were built.
 | --- | --- | --- |
 | What bounds the calls | One semaphore | A stalled group would hold it. |
 | | A limit for each group | Thousands of groups multiply it. |
-| | **A group may hold as many permits as are free, and always one** | Chosen. It is the gateway's rule for credit. A call waits only for its own group, so no rotation is needed. |
+| | **A group may hold as many permits as are free, and always a few** | Chosen. It is the gateway's rule for credit. A call waits only for its own group, so no rotation is needed. |
 | What a permit covers | A request, until its result | A stalled group's requests would stay unsubmitted, although the cluster admits 12,000. |
-| | **One call, with separate limits for submissions, repetitions after a 429, polls and key look-ups** | Chosen. A submission that had to queue asks for no long poll, so its permit returns after the commit. |
+| | **One call, with separate limits for submissions, repetitions after a 429, polls and key look-ups** | Chosen. While half of the permits are held, a submission asks for no long poll, so its permit returns after the commit. At first only one that had queued did so. The long polls of thousands of light groups then held all permits, and the busy groups' excess timed out unsent, without a 429. |
 | Which queued submission is next | The oldest | Under lasting overload each would be sent just before its timeout. |
 | | **The newest** | Chosen. A finite burst ends at the same time in either order. Polls go oldest first. |
 | The excess | An error at once | It would break a program that starts a large burst and relies on the retries. |

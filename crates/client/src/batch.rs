@@ -76,6 +76,16 @@ struct ChunkOutcome<'a> {
     results: Vec<(Item<'a>, ItemResult)>,
     unfinished: Vec<Item<'a>>,
     retry_at: Option<Instant>,
+    /// No gateway worked, so one that returns ends the delay.
+    awaits_gateway: bool,
+}
+
+struct ChunkResponse {
+    /// One for each item.
+    bodies: Vec<Value>,
+    gateway_index: usize,
+    retry_after: Duration,
+    awaits_gateway: bool,
 }
 
 impl Client {
@@ -166,7 +176,11 @@ impl Client {
                     if let Some(retry_at) = outcome.retry_at {
                         defer_groups(&mut queue, &outcome.unfinished);
                         delayed_chunks.push(async move {
-                            sleep_until(retry_at.min(deadline)).await;
+                            let recovery = self.gateways.failover.wait_for_working_gateway();
+                            tokio::select! {
+                                () = sleep_until(retry_at.min(deadline)) => {}
+                                () = recovery, if outcome.awaits_gateway => {}
+                            }
                             outcome.unfinished
                         });
                     }
@@ -236,7 +250,12 @@ impl Client {
         if items.is_empty() {
             return outcome;
         }
-        let (bodies, gateway_index, retry_after) = match self.post_chunk(&items, deadline).await {
+        let ChunkResponse {
+            bodies,
+            gateway_index,
+            retry_after,
+            awaits_gateway,
+        } = match self.post_chunk(&items, deadline).await {
             Ok(response) => response,
             Err(error) => {
                 for item in items {
@@ -246,6 +265,7 @@ impl Client {
                 return outcome;
             }
         };
+        outcome.awaits_gateway = awaits_gateway;
         let results: Vec<_> = (items.par_chunks_mut(ITEMS_PER_THREAD))
             .zip(bodies.par_chunks(ITEMS_PER_THREAD))
             .flat_map_iter(|(items, bodies)| self.handle_responses(items, bodies, gateway_index))
@@ -291,12 +311,11 @@ impl Client {
         results
     }
 
-    /// Returns one body for each item, the gateway's index, and the delay before a retry.
     async fn post_chunk(
         &self,
         items: &[Item<'_>],
         deadline: Instant,
-    ) -> Result<(Vec<Value>, usize, Duration), Error> {
+    ) -> Result<ChunkResponse, Error> {
         let requests = items
             .iter()
             .map(|item| self.authorize_request(item.request))
@@ -351,11 +370,12 @@ impl Client {
         } else if can_fail_over || is_newly_unlisted && !has_status(503) {
             retry_after = Duration::ZERO;
         }
-        Ok((
-            results,
-            response.gateway_index,
-            retry_after.max(MIN_POLL_INTERVAL),
-        ))
+        Ok(ChunkResponse {
+            awaits_gateway: has_status(503) && !has_status(429) && !can_fail_over,
+            bodies: results,
+            gateway_index: response.gateway_index,
+            retry_after: retry_after.max(MIN_POLL_INTERVAL),
+        })
     }
 }
 

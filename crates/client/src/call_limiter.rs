@@ -1,6 +1,6 @@
 //! Bounds one kind of a client's concurrent calls, so that no owner's calls delay another's.
 //!
-//! An owner may hold as many permits as remain free, and always one. So the busiest owners get equal
+//! An owner may hold as many permits as remain free, and always a few. So the busiest owners get equal
 //! shares, one alone gets half, and a call waits only for calls of its own owner.
 
 use std::{
@@ -20,6 +20,8 @@ pub(crate) enum Order {
 
 pub(crate) struct CallLimiter {
     max_count: usize,
+    /// What each owner may hold even beyond `max_count`. At least 1.
+    min_owner_count: usize,
     order: Order,
     state: Mutex<State>,
 }
@@ -43,14 +45,13 @@ pub(crate) struct Permit<'a> {
     owner: &'a str,
     /// Set while the call waits.
     receiver: Option<oneshot::Receiver<()>>,
-    /// Whether its owner had reached its share.
-    pub was_queued: bool,
 }
 
 impl CallLimiter {
-    pub fn new(max_count: usize, order: Order) -> Self {
+    pub fn new(max_count: usize, min_owner_count: usize, order: Order) -> Self {
         Self {
             max_count,
+            min_owner_count,
             order,
             state: Mutex::default(),
         }
@@ -61,7 +62,6 @@ impl CallLimiter {
         let mut permit = Permit {
             limiter: self,
             owner,
-            was_queued: receiver.is_some(),
             receiver,
         };
         if let Some(receiver) = &mut permit.receiver {
@@ -86,11 +86,18 @@ impl CallLimiter {
     }
 
     fn has_capacity(&self, total_count: usize, owner: &Owner) -> bool {
-        owner.held_count < self.max_count.saturating_sub(total_count).max(1)
+        owner.held_count < (self.max_count.saturating_sub(total_count)).max(self.min_owner_count)
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder of the lock panics")
+    }
+}
+
+impl Permit<'_> {
+    /// Returns whether half of the permits are held, so that other calls may have to wait for one.
+    pub fn is_contended(&self) -> bool {
+        2 * self.limiter.lock_state().held_count >= self.limiter.max_count
     }
 }
 
@@ -127,7 +134,7 @@ mod tests {
 
     #[test]
     fn each_owner_gets_half_of_the_free_permits_and_at_least_one() {
-        let (limiter, mut permits) = (CallLimiter::new(8, Order::OldestFirst), Vec::new());
+        let (limiter, mut permits) = (CallLimiter::new(8, 1, Order::OldestFirst), Vec::new());
         let counts = ["a", "b", "c", "d", "e"].map(|owner| {
             let previous_count = permits.len();
             permits.extend(std::iter::from_fn(|| {
@@ -136,6 +143,9 @@ mod tests {
             permits.len() - previous_count
         });
         assert_eq!(counts, [4, 2, 1, 1, 1]);
+        assert!(permits[0].is_contended());
+        permits.truncate(3);
+        assert!(!permits[0].is_contended());
         drop(permits);
         let state = limiter.lock_state();
         assert_eq!((state.held_count, state.owners.len()), (0, 0));
@@ -144,7 +154,7 @@ mod tests {
     #[tokio::test]
     async fn permit_passes_in_order_over_cancelled_calls() {
         for (order, expected_index) in [(Order::OldestFirst, 0), (Order::NewestFirst, 1)] {
-            let limiter = CallLimiter::new(1, order);
+            let limiter = CallLimiter::new(1, 1, order);
             let permit = limiter.acquire_permit("a").await;
             let mut calls = Vec::from_iter((0..6).map(|_| Box::pin(limiter.acquire_permit("a"))));
             for call in &mut calls {

@@ -31,12 +31,12 @@ impl CallLimits {
     pub fn new(gateway_count: usize) -> Self {
         Self {
             // One core handles this many calls well within the response timeout.
-            submissions: CallLimiter::new(4096, Order::NewestFirst),
-            polls: CallLimiter::new(4096, Order::OldestFirst),
+            submissions: CallLimiter::new(4096, 4, Order::NewestFirst),
+            polls: CallLimiter::new(4096, 4, Order::OldestFirst),
             // Each is repeated at most once for each `Retry-After`, which is a second.
-            throttled_submissions: CallLimiter::new(1024, Order::NewestFirst),
-            key_lookups: CallLimiter::new(64, Order::OldestFirst),
-            uploads: CallLimiter::new(8, Order::OldestFirst),
+            throttled_submissions: CallLimiter::new(1024, 1, Order::NewestFirst),
+            key_lookups: CallLimiter::new(64, 1, Order::OldestFirst),
+            uploads: CallLimiter::new(8, 1, Order::OldestFirst),
             unanswered_bytes: AtomicUsize::new(0),
             gateway_count,
         }

@@ -27,6 +27,7 @@ use tokio::{
 
 use crate::{
     ClientOptions, Error, JobIdentity, Name, Problem, SignRequest,
+    call_limiter::Permit,
     call_limits::{CallLimits, SHARED_OWNER},
     connections::{Connections, is_large_body},
     failover::{AttemptOutcome, Backoff, CallProfile, Failover, MAX_TIMEOUT, send_probe},
@@ -384,8 +385,8 @@ impl Gateways {
         };
         let mut backoff = None;
         loop {
-            // Others wait for the permit too, and the result can be polled without it.
-            let short_call = (permit.as_ref().is_some_and(|permit| permit.was_queued))
+            // Others may wait for the permit, and the result can be polled without it.
+            let short_call = (permit.as_ref().is_some_and(Permit::is_contended))
                 .then(|| Box::new(call.copy_without_wait()));
             let sent_call = short_call.as_deref().unwrap_or(call);
             let retry_after = match self.upload_call(sent_call, deadline, failures).await {

@@ -103,7 +103,7 @@ impl Client {
                 .ok_or_else(|| Error::create_pending_timeout(*id))?;
             let next_poll_at = Instant::now() + MIN_POLL_INTERVAL;
             // Requests of other groups may wait for this permit.
-            let wait_deadline = match permit.was_queued && group.is_none() {
+            let wait_deadline = match group.is_none() && permit.is_contended() {
                 true => Instant::now(),
                 false => deadline,
             };

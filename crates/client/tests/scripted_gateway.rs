@@ -379,15 +379,10 @@ async fn sign_batch_during_outage(
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the batch waits for the whole Retry-After")]
-async fn known_issue_k22_batch_waits_for_retry_after_although_a_lost_gateway_returns() {
+async fn batch_stops_waiting_for_retry_after_when_a_lost_gateway_returns() {
     start_virtual_clock();
     sign_batch_during_outage(1, TIMEOUT).await.unwrap();
-    let result = sign_batch_during_outage(3600, Duration::from_secs(3)).await;
-    assert!(
-        result.is_ok(),
-        "known issue: the batch waits for the whole Retry-After"
-    );
+    (sign_batch_during_outage(3600, Duration::from_secs(3)).await).unwrap();
 }
 
 #[test]

@@ -21,7 +21,7 @@ use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use reqwest::RequestBuilder;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 
 use health::Health;
@@ -182,6 +182,14 @@ impl Failover {
         let is_new = !health.is_penalized(gateway_index, now);
         health.record_failure(gateway_index, now);
         is_new && self.gateway_count > 1 || health.has_working_gateway(now)
+    }
+
+    /// Probes the gateways until one that has not failed a recent call is ready.
+    pub(crate) async fn wait_for_working_gateway(&self) {
+        while !lock_health(&self.health).has_working_gateway(Instant::now()) {
+            self.probe_gateways(0..self.gateway_count, RANK_REFRESH_INTERVAL);
+            sleep(RANK_REFRESH_INTERVAL / 2).await;
+        }
     }
 
     /// As [`AttemptOutcome::Rejected`], for a rejection that showed only in a response's body.
