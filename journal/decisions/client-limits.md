@@ -23,8 +23,24 @@ Only the chosen ones were built.
 | Uploads | A window of unanswered bytes | An answer waits for the signatures, so a stalled group would look like a slow uplink. |
 | | **A permit until the socket has taken the body** | Chosen. It follows the link's rate with no estimate. Up to 1 MiB for each gateway can still be in buffers, so an attempt's timeout allows for that. |
 
+## Measurements
+
+`crates/client/examples/offer_load.rs` calls `Client::sign` over TLS, against the cluster of [wait-under-overload.md](wait-under-overload.md), which signs about 3,150 a second. One run each.
+
+| client | offered | signed/s, from the 10th second on | the rest |
+| --- | --- | --- | --- |
+| the first version, 4 CPUs, timeout 20 s | 8,500/s for 30 s | 2,650 | 90,185 throttled, 23,573 pending, 298 other timeouts |
+| **now** | 8,500/s for 25 s | 3,450 | 65,350 throttled, 20,478 pending |
+| now, on 2 CPUs, timeout 12 s | 20,000/s for 15 s | 2,650 | 206,125 timed out without a 429, 28,116 pending |
+
+A pending request was admitted with less time left than the queue's 9 s, mostly when the load ended and the throttled ones got in. The client took 0.6 ms of CPU time for each request of the second row, with a flat profile.
+So the third client was itself the limit. The client of 0.4.0 was not run with this program.
+
+Lists are as fast as before: 50,000 lines took 10.9 and 11.4 s, against 12.4 and 11.3 s, and 20,000 requests of Python's `sign_in_order` 5.8 s against 5.7 s.
+
 ## What is left
 
 - A repetition or a hedge of an upload takes no permit.
 - A list's timeouts start for 32 blocks at once, about 14 MB. So it needs an uplink that carries those within the timeout: 200 kbit/s for 600 s.
+- The lab's load generator has its own connections, and none of these limits.
 - The Python client has a thread for each call, so its caller sets the number of calls.
