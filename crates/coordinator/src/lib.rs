@@ -29,6 +29,7 @@ mod metrics;
 mod omissions;
 mod packages;
 mod requests;
+mod retry_batch;
 mod retry_budget;
 mod round;
 mod selection;

@@ -183,6 +183,11 @@ impl Candidates {
         Self { members, threshold }
     }
 
+    /// Moves the members of `mask` to the front of their ranks.
+    pub fn prefer_members(&mut self, mask: MemberMask) {
+        (self.members).sort_by_key(|candidate| (candidate.rank, !mask.contains(candidate.member)));
+    }
+
     pub fn iter_masked(&self, mask: MemberMask) -> impl Iterator<Item = &Candidate> {
         self.members
             .iter()

@@ -51,6 +51,9 @@ impl Slot {
     /// packages are sent. A member that keeps answering gets a further margin for each preceding
     /// round: it may share its CPU with other processes, and serve many coordinators.
     pub fn compute_extended_timeout(&self, attempt: &Attempt, signers: &Signers) -> Duration {
+        if attempt.class == TrafficClass::Release && signers.is_unresponsive(self.signer_index) {
+            return self.timeout;
+        }
         let share_offset = (signers[self.signer_index].get_ready_link())
             .and_then(|link| link.last_share_at.checked_sub(attempt.sent_at));
         let margin = signers.get_extended_margin(attempt.class);

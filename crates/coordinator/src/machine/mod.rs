@@ -32,6 +32,7 @@ use crate::{
     omissions::Omissions,
     packages::Packages,
     requests::Requests,
+    retry_batch::RetryBatch,
     retry_budget::RetryBudget,
     signers::{MAX_MEASURED_TIMEOUT, Signers},
     warm_up::WarmUp,
@@ -65,6 +66,7 @@ pub struct Coordinator {
     covering: Covering,
     /// By class, like `jobs` and `preparing_costs`.
     retry_budgets: [RetryBudget; 3],
+    retry_batch: RetryBatch,
     checks: CheckQueue,
     transcripts: Transcripts,
     holds: Holds,
@@ -106,6 +108,7 @@ impl Coordinator {
             attempts: Attempts::default(),
             covering: Covering::new(&config),
             retry_budgets: Default::default(),
+            retry_batch: RetryBatch::default(),
             signers: Signers::new(config, StdRng::from_rng(rng)),
             checks: CheckQueue::default(),
             transcripts: Transcripts::default(),

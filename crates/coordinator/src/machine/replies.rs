@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use frostproof_protocol::{
     MemberIndex, MemberMask, PublicKey, Signature,
-    wire::{CoordinatorToGateway, RoundOutcome, RoundReply, SignerToCoordinator},
+    wire::{CoordinatorToGateway, RoundOutcome, RoundReply, SignerToCoordinator, TrafficClass},
 };
 
 use super::Coordinator;
@@ -172,10 +172,18 @@ impl Coordinator {
         }
         for member in timed_out_mask.iter() {
             let attempt = &mut self.attempts[round_counter];
-            let timeout =
+            let is_release = attempt.class == TrafficClass::Release;
+            let mut timeout =
                 (attempt.get_slot(member)).compute_extended_timeout(attempt, &self.signers);
             let (sent_at, slot) = (attempt.sent_at, attempt.get_slot_mut(member));
             let signer_index = slot.signer_index;
+            if is_release
+                && slot.straggler_allowance.is_some()
+                && now < sent_at + timeout
+                && let Some(time) = self.signers.check_liveness(now, signer_index)
+            {
+                timeout = timeout.min(time.max(now) - sent_at);
+            }
             slot.timeout = timeout;
             if now < sent_at + timeout {
                 self.attempts.update_timer(round_counter);
@@ -183,7 +191,9 @@ impl Coordinator {
             }
             self.mark_late(now, round_counter, signer_index);
             // The timeouts of its later packages allow for a queue that is not moving.
-            if self.signers.has_stalled(now, signer_index) {
+            if self.signers.has_stalled(now, signer_index)
+                || self.signers.is_unresponsive(signer_index)
+            {
                 for other_counter in self.signers[signer_index].list_pending_rounds() {
                     // One lost packet causes such a stall, which is not worth a second large transfer.
                     if self.attempts[other_counter].cost <= LARGE_PACKAGE_COST {

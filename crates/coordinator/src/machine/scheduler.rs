@@ -96,11 +96,18 @@ impl Coordinator {
         if progress.is_live || hold == Some(0) {
             return Ok(None);
         }
+        let explained_until = self.find_extended_deadline(now, serial);
         if self.is_behind_partition(now, serial, &progress)
-            || self.is_explained_by_queueing(now, serial)
+            || explained_until.is_some()
             || self.has_blame_backlog(self.requests[serial].group_index)
         {
             self.requests.start_backoff(now, serial);
+            // A release's margin rises with its own queue, which does not tell a paused member from a busy one.
+            if let Some(deadline) = explained_until
+                && self.requests[serial].class == TrafficClass::Release
+            {
+                self.requests.schedule_recheck(serial, deadline);
+            }
             return Ok(None);
         }
         if self
@@ -117,7 +124,16 @@ impl Coordinator {
         }
         self.refill_pools(now, self.requests[serial].group_index);
         let omitted_mask = self.requests[serial].since_dispatch.policy_declined_mask;
-        let candidates = self.collect_candidates_except(now, serial, &progress, omitted_mask);
+        let mut candidates = self.collect_candidates_except(now, serial, &progress, omitted_mask);
+        let request = &self.requests[serial];
+        let (is_release, group_index) =
+            (request.class == TrafficClass::Release, request.group_index);
+        if is_release
+            && request.since_dispatch.has_started
+            && let Some(mask) = self.retry_batch.get_open_mask(now, group_index)
+        {
+            candidates.prefer_members(mask);
+        }
         let capacity_mask = candidates.build_mask(|candidate| candidate.has_capacity);
         let usable_mask = candidates.build_mask(|candidate| candidate.rank.failure_count == 0);
         // Members that decline are demoted, so retries would ask them one round trip after another.
@@ -175,10 +191,10 @@ impl Coordinator {
         };
         let request = &self.requests[serial];
         if !request.since_dispatch.has_started {
-            if request.class == TrafficClass::Release {
+            if is_release {
                 let mut awaited_mask = MemberMask::EMPTY;
                 for (member, deadline) in candidates.iter_awaited_refills(now, mask) {
-                    let signer_index = self.groups[request.group_index].get_signer_index(member);
+                    let signer_index = self.groups[group_index].get_signer_index(member);
                     self.signers.limit_wait(signer_index, deadline);
                     awaited_mask.insert(member);
                 }
@@ -204,6 +220,9 @@ impl Coordinator {
             || !progress.can_complete
             || self.retry_budgets[request.class as usize].try_take(now, request.get_cost())
         {
+            if is_release {
+                self.retry_batch.record_retry(now, group_index, mask);
+            }
             self.start_attempt(now, serial, &candidates, mask, AttemptKind::Retry);
         } else {
             self.requests.start_backoff(now, serial);
@@ -255,20 +274,25 @@ impl Coordinator {
         }
     }
 
-    /// Returns whether some attempt would still be live, had its timeouts had the current margin. The
+    /// Returns until when some attempt would still be live, had its timeouts had the current margin. The
     /// first timeouts of a burst expire before any reply has shown its queueing.
-    fn is_explained_by_queueing(&self, now: Duration, serial: u64) -> bool {
-        self.attempts.iter_round_counters(serial).any(|counter| {
-            let attempt = &self.attempts[counter];
-            let (sent_at, overdue_mask) =
-                (attempt.sent_at, attempt.pending_mask & attempt.late_mask);
-            attempt.can_complete()
-                && !overdue_mask.is_empty()
-                && attempt.iter_slots(overdue_mask).all(|slot| {
-                    (slot.timeout..slot.compute_extended_timeout(attempt, &self.signers))
-                        .contains(&(now - sent_at))
-                })
-        })
+    fn find_extended_deadline(&self, now: Duration, serial: u64) -> Option<Duration> {
+        let find_deadline = |counter| {
+            let attempt = Some(&self.attempts[counter]).filter(|item| item.can_complete())?;
+            let deadlines =
+                (attempt.iter_slots(attempt.pending_mask & attempt.late_mask)).map(|slot| {
+                    let timeout = slot.compute_extended_timeout(attempt, &self.signers);
+                    ((slot.timeout..timeout).contains(&(now - attempt.sent_at)))
+                        .then_some(attempt.sent_at + timeout)
+                });
+            // `None` is the least.
+            deadlines.min().flatten()
+        };
+        (self
+            .attempts
+            .iter_round_counters(serial)
+            .filter_map(find_deadline))
+        .max()
     }
 
     /// Packages that are sent into a partition all arrive at its end, when they are obsolete. So

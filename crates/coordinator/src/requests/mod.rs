@@ -363,12 +363,20 @@ impl Requests {
         }
     }
 
+    /// Queues a request at `time`, unless its backoff ends earlier. The backoff continues.
+    pub fn schedule_recheck(&mut self, serial: u64, time: Duration) {
+        self.backoff_timers.advance(serial, time);
+    }
+
     pub fn get_next_timeout(&self) -> Option<Duration> {
         self.backoff_timers.get_next_deadline()
     }
 
     pub fn handle_timeout(&mut self, now: Duration) {
         while let Some(serial) = self.backoff_timers.pop_expired(now) {
+            if let Some(deadline) = self[serial].backoff_ends_at.filter(|time| *time > now) {
+                self.backoff_timers.set(serial, deadline);
+            }
             self.enqueue(serial);
         }
     }

@@ -81,6 +81,10 @@ pub struct Link {
     pub silent_at: Option<Duration>,
     pub last_message_at: Duration,
     pub last_share_at: Duration,
+    /// Set while the last message precedes a ping that tests whether the signer has paused.
+    pub liveness_deadline: Option<Duration>,
+    /// No message arrived by `liveness_deadline`, or has since.
+    pub is_unresponsive: bool,
     /// Until then, other coordinators' hints about the signer are ignored.
     pub next_hint_at: Duration,
     /// The relayed `QueryDecline` messages that the signer has not answered.

@@ -203,6 +203,7 @@ impl Signers {
             return false;
         };
         (link.silent_at, link.last_message_at) = (None, now);
+        (link.liveness_deadline, link.is_unresponsive) = (None, false);
         self.reachability.record_message(now);
         true
     }
@@ -377,6 +378,35 @@ impl Signers {
             }
         }
         self.wake_groups(index);
+    }
+
+    /// Pings a quiet signer whose shares are due, since a busy one answers that at once and a paused one
+    /// does not. Returns when to call again, which is not after `now` if the signer has not answered.
+    /// Returns `None` if the ping would take longer than the silence that shows a pause anyway.
+    pub fn check_liveness(&mut self, now: Duration, index: usize) -> Option<Duration> {
+        let margin = self.get_timeout_margin(TrafficClass::Single);
+        let link = self[index].get_link_mut();
+        let (ping_at, timeout) = (
+            link.last_message_at + margin,
+            link.latency.get_timeout(2 * margin),
+        );
+        if let Some(deadline) = link.liveness_deadline {
+            link.is_unresponsive = deadline <= now;
+            return Some(deadline);
+        }
+        if margin + timeout >= SILENCE_TIMEOUT {
+            return None;
+        }
+        if now < ping_at {
+            return Some(ping_at);
+        }
+        link.liveness_deadline = Some(now + timeout);
+        self.send_ping(now, index);
+        Some(now + timeout)
+    }
+
+    pub fn is_unresponsive(&self, index: usize) -> bool {
+        (self[index].link.as_ref()).is_some_and(|link| link.is_unresponsive)
     }
 
     /// Returns whether the signer has stayed silent well past a deadline.

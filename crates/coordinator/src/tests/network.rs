@@ -116,6 +116,8 @@ pub struct Network {
     pub shared_cpus: Vec<SharedCpu>,
     /// The time that a shared CPU needs for one message, and for one context switch.
     pub shared_message_time: Duration,
+    /// A signer's pongs overtake its queued packages.
+    pub has_worker_threads: bool,
     uplink_busy_until: Duration,
     cryptography: Cryptography,
     signer_indices: HashMap<PublicKey, usize>,
@@ -196,6 +198,7 @@ impl Network {
             uplink_time_per_mib: ms(25),
             shared_cpus: Vec::new(),
             shared_message_time: Duration::ZERO,
+            has_worker_threads: false,
             uplink_busy_until: Duration::ZERO,
             cryptography,
             signer_indices: (deployment.signer_keys.iter().map(get_public_key).zip(0..)).collect(),
@@ -212,6 +215,17 @@ impl Network {
         for signer in &mut self.signers[signer_indices] {
             signer.behavior = behavior;
         }
+    }
+
+    /// Unlike `Behavior::Silent` alone, this also drops the replies to the signer's queued packages.
+    pub fn pause_signer(&mut self, signer_index: usize) {
+        self.signers[signer_index].behavior = Behavior::Silent;
+        let signer_key = self.get_signer_key(signer_index);
+        let last_arrival_at = self.now + self.signers[signer_index].round_trip / 2;
+        self.deliveries.retain(|(time, _), (_, delivery)| {
+            *time <= last_arrival_at
+                || !matches!(delivery, Delivery::ToCoordinator(Input::Signer(key, _)) if *key == signer_key)
+        });
     }
 
     pub fn set_round_trip(&mut self, signer_indices: Range<usize>, round_trip: Duration) {
@@ -338,6 +352,16 @@ impl Network {
         class: TrafficClass,
         count: usize,
     ) -> Range<usize> {
+        self.submit_batch_to(0, group_index, class, count)
+    }
+
+    pub fn submit_batch_to(
+        &mut self,
+        coordinator_index: usize,
+        group_index: usize,
+        class: TrafficClass,
+        count: usize,
+    ) -> Range<usize> {
         let requests = Vec::from_iter((0..count).flat_map(|_| {
             let request_index = self.create_request(group_index, Priority::Normal);
             DispatchBatch::from(self.requests[request_index].dispatch.clone()).requests
@@ -349,7 +373,7 @@ impl Network {
             requests,
         });
         self.deliver_input(
-            0,
+            coordinator_index,
             Input::Gateway(self.get_gateway_key(self.leader_index), message),
         );
         self.requests.len() - count..self.requests.len()
@@ -530,8 +554,13 @@ impl Network {
             let is_stalled = self.stall_probability > 0.0
                 && is_round_reply
                 && self.rng.random_bool(self.stall_probability);
-            let sent_at = signer.busy_until
-                + STALL_TIME * is_stalled.into()
+            let is_immediate =
+                self.has_worker_threads && matches!(reply, SignerToCoordinator::Pong { .. });
+            let sent_at = if is_immediate {
+                self.now
+            } else {
+                signer.busy_until
+            } + STALL_TIME * is_stalled.into()
                 + signer.reply_delay * is_round_reply.into();
             let input = Input::Signer(get_public_key(&signer.key), reply);
             let delivery = Delivery::ToCoordinator(input);

@@ -44,6 +44,8 @@ pub struct ScriptedSigner {
     pub busy_until: Duration,
     /// Delays each reply to a package, and no other message.
     pub reply_delay: Duration,
+    /// The processor's time for each package.
+    pub round_time: Duration,
     pub package_count: usize,
     pub ignored_ping_tokens: Vec<u64>,
     pub nonces: HashMap<WireCommitment, Nonce>,
@@ -59,6 +61,7 @@ impl ScriptedSigner {
             behavior: Behavior::Honest,
             busy_until: Duration::ZERO,
             reply_delay: Duration::ZERO,
+            round_time: ROUND_TIME,
             package_count: 0,
             ignored_ping_tokens: Vec::new(),
             nonces: HashMap::new(),
@@ -109,7 +112,7 @@ impl ScriptedSigner {
                 })
             }
             (CoordinatorToSigner::Sign(request), _) => {
-                self.busy_until += ROUND_TIME;
+                self.busy_until += self.round_time;
                 let outcome = self.sign_package(request, package?, manifest);
                 let has_replacement = matches!(outcome, RoundOutcome::Share(_))
                     && self.behavior != Behavior::WithholdCommitments;
