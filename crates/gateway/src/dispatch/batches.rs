@@ -78,6 +78,9 @@ impl Dispatcher {
         let (mut previous_index, mut sent_count) = (None, 0);
         while let Some((lane, key, is_by_age)) = self.queues.select_turn(class) {
             let id = key.id;
+            if self.is_awaiting_proof(context, id) {
+                self.hold_request(context, id);
+            }
             let (pending, group) = (&self.requests[&id], &mut self.groups[lane.0]);
             if self.timers.contains(&Timer::Hold(id)) {
                 self.set_stage(context, id, Stage::Held);

@@ -112,35 +112,30 @@ impl Ledger {
         own_index: CoordinatorIndex,
     ) -> Availability {
         let now = context.now.monotonic;
-        let accused_mask = context.suspects.get_accused_mask(group);
         let recent_mask = context.suspects.compute_recent_mask(now, group);
+        let convicted_mask = recent_mask | context.suspects.get_accused_mask(group);
         let mut counts = AttemptCounts::default();
         let mut awaited_mask = match coordinators.get_handover_duration(now) {
             _ if !self.is_inherited => MemberMask::EMPTY,
             Some(duration) if duration < MAX_SILENCE_TIMEOUT => !MemberMask::EMPTY,
-            Some(duration) if duration < FULL_TIMEOUT => accused_mask | recent_mask,
+            Some(duration) if duration < FULL_TIMEOUT => convicted_mask,
             _ => MemberMask::EMPTY,
         };
         for (&index, claim) in &self.claims {
             if coordinators[index].ignores_permits() {
                 continue;
             }
-            counts.add_counts(&claim.counts, accused_mask, MAX_SPOILED_ATTEMPT_COUNT);
-            let member_mask = match claim.is_expired(now) {
-                true => recent_mask,
-                false => !MemberMask::EMPTY,
-            };
+            counts.add_counts(&claim.counts, convicted_mask, MAX_SPOILED_ATTEMPT_COUNT);
             // A failover waits for no coordinator that has failed, so that counts as one attempt.
-            let is_working =
-                coordinators.is_working(index) && !matches!(claim.state, ClaimState::Lost(_));
-            let max_count = if is_working {
-                MAX_SPOILED_ATTEMPT_COUNT
-            } else {
-                1
+            let max_count = match claim.state {
+                _ if claim.is_expired(now) => 0,
+                ClaimState::Lost(_) => 1,
+                _ if coordinators.is_working(index) => MAX_SPOILED_ATTEMPT_COUNT,
+                _ => 1,
             };
-            counts.add_counts(&claim.counts, member_mask & !accused_mask, max_count);
+            counts.add_counts(&claim.counts, !convicted_mask, max_count);
             // The proof of that attempt probably waits behind others, and one more would add to them.
-            if is_working {
+            if !matches!(claim.state, ClaimState::Lost(_)) {
                 awaited_mask |= claim.counts.get_mask(1) & recent_mask;
             }
         }
@@ -154,8 +149,7 @@ impl Ledger {
                 | awaited_mask);
         Availability {
             free_mask,
-            excess_mask: free_mask
-                | member_mask & !(accused_mask | recent_mask | own_counts.get_mask(1)),
+            excess_mask: free_mask | member_mask & !(convicted_mask | own_counts.get_mask(1)),
         }
     }
 
@@ -262,6 +256,31 @@ impl Dispatcher {
         for id in (previous.permits.shared_ids.iter()).chain(previous.permits.ledgers.keys()) {
             self.mark_shared(*id);
         }
+    }
+
+    /// Returns whether every set needs a cheater whose proof for this request is probably queued. A
+    /// dispatch would get no permit, and thousands of those would delay the proofs.
+    pub(super) fn is_awaiting_proof(&self, context: &Context, id: RequestId) -> bool {
+        let (Some(ledger), Some(group)) = (
+            self.permits.ledgers.get(&id),
+            &self.groups[self.requests[&id].group_index].entry,
+        ) else {
+            return false;
+        };
+        let claims = (ledger.claims.values()).filter(|claim| claim.state == ClaimState::Reported);
+        let awaited_mask = context
+            .suspects
+            .compute_recent_mask(context.now.monotonic, group)
+            & claims.fold(MemberMask::EMPTY, |mask, claim| {
+                mask | claim.counts.get_mask(1)
+            });
+        let excluded_mask =
+            context.get_excluded_mask(&group.descriptor_hash) | group.retired_member_mask;
+        !(awaited_mask & !excluded_mask).is_empty()
+            && context
+                .list_connected_members(group, awaited_mask | excluded_mask)
+                .len()
+                < group.descriptor.threshold.into()
     }
 
     /// The first coordinator needs no permit until a hedge, since the copy gets only one.

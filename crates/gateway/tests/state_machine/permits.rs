@@ -170,6 +170,24 @@ fn accused_gets_no_second_attempt_while_its_case_is_new_and_never_a_fourth() {
 }
 
 #[test]
+fn request_that_needs_a_cheater_waits_for_its_queued_proof_without_a_dispatch() {
+    for (offline_count, is_held) in [(5, true), (4, false)] {
+        let mut scenario = Scenario::new();
+        let round = create_round(&scenario.harness, b"m", 0);
+        let harness = &mut scenario.harness;
+        for member in &round.group.descriptor.members[10..10 + offline_count] {
+            (harness.gateway).handle_disconnect(harness.get_now(), member.operator_key);
+        }
+        submit_transcript(harness, &round, &round.create_invalid_proof(0));
+        scenario.send_report(0, &[FIRST_MEMBER], MemberMask::EMPTY);
+        scenario.harness.advance_clock(4000);
+        assert_eq!(scenario.harness.dispatches.len() == 1, is_held);
+        scenario.harness.advance_clock(3000);
+        assert!(scenario.harness.dispatches.len() > 1);
+    }
+}
+
+#[test]
 fn new_leader_waits_for_reports_only_if_the_request_may_have_three_attempts() {
     for (is_shared, expected) in [(false, ALL_MEMBERS), (true, MemberMask::EMPTY)] {
         let mut scenario = Scenario::new();
