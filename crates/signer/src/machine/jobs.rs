@@ -10,8 +10,10 @@ use super::Signer;
 pub(super) const SINGLE_QUANTUM_ROUND_COUNT: usize = 16;
 /// Enough for one check of all their group commitments, and short enough to spread over many cores.
 const RELEASE_QUANTUM_ROUND_COUNT: usize = 32;
-/// Bounds the memory of the release quanta that grow with a backlog, all together. With two workers a
-/// round then costs a fifth less (`journal/decisions/member-time-in-a-release.md`).
+/// With a backlog, a round then costs a sixth less. Twice as many would take 2 MB more
+/// (`journal/decisions/member-time-in-a-release.md`).
+pub(super) const MAX_RELEASE_QUANTUM_ROUND_COUNT: usize = 64;
+/// Bounds the memory of the quanta that have grown, all together.
 const MAX_RELEASE_JOB_ROUND_COUNT: usize = 256;
 /// No live round waits for a worker's quantum of backfill, so it can be longer. Twice as many would save 8%
 /// of the CPU time, and take 6 MB more (`journal/decisions/signer-memory.md`).
@@ -113,17 +115,24 @@ impl Workers {
         }
     }
 
-    /// Returns the size of the next quantum. That of a release grows once every worker can have as much,
-    /// since fewer signatures of one key, and fewer terms of one sum, cost more each.
-    pub fn select_round_count(&self, class: TrafficClass, waiting_count: usize) -> usize {
+    /// Returns the size of the next quantum. A release's verification grows once every worker can have as
+    /// much, since fewer signatures of one key, and fewer terms of one sum, cost more each.
+    pub fn select_round_count(
+        &self,
+        class: TrafficClass,
+        stage: Stage,
+        waiting_count: usize,
+    ) -> usize {
         let round_count = self.get_quantum_round_count(class);
-        match class {
-            TrafficClass::Release if self.max_job_count > 0 => {
-                (waiting_count.min(MAX_RELEASE_JOB_ROUND_COUNT) / self.max_job_count)
-                    .max(round_count)
-            }
-            _ => round_count,
+        if class != TrafficClass::Release || self.max_job_count == 0 {
+            return round_count;
         }
+        let divided_count = match stage {
+            Stage::Verification => waiting_count.min(MAX_RELEASE_JOB_ROUND_COUNT),
+            // What was verified together shares one reply.
+            Stage::Signing => MAX_RELEASE_JOB_ROUND_COUNT,
+        };
+        (divided_count / self.max_job_count).clamp(round_count, MAX_RELEASE_QUANTUM_ROUND_COUNT)
     }
 
     /// Returns where the next quantum of `round_count` waiting rounds runs, or `None` if it waits for

@@ -28,6 +28,14 @@ impl<T> Default for OwnerQueue<T> {
 }
 
 impl<T> OwnerQueue<T> {
+    /// `get_turn_cost` returns what a coordinator may spend before the next one's turn.
+    pub fn with_turns(get_turn_cost: fn(&PublicKey) -> Cost) -> Self {
+        Self {
+            coordinators: FairQueue::new(get_turn_cost),
+            groups: BTreeMap::new(),
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.coordinators.is_empty()
     }

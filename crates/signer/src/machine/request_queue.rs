@@ -7,6 +7,7 @@ use frostproof_protocol::{
 };
 
 use super::{
+    jobs::MAX_RELEASE_QUANTUM_ROUND_COUNT,
     link::get_size_bytes,
     owner_queue::{Owner, OwnerQueue},
     verification::RoundBatch,
@@ -36,11 +37,25 @@ struct ClassQueue {
     round_count: usize,
 }
 
-#[derive(Default)]
 pub(super) struct RequestQueue {
     classes: [ClassQueue; TrafficClass::ALL.len()],
     large_messages: OwnerQueue<(TrafficClass, Vec<SignRequest>)>,
     is_large_job_running: bool,
+}
+
+impl Default for RequestQueue {
+    /// A quantum of a release serves few coordinators, so that each link carries a few full replies. TCP
+    /// counts its congestion window in packets, and one small reply for each quantum can exhaust it.
+    fn default() -> Self {
+        let mut classes: [ClassQueue; _] = Default::default();
+        classes[TrafficClass::Release as usize].messages =
+            OwnerQueue::with_turns(|_| MAX_RELEASE_QUANTUM_ROUND_COUNT as Cost * ROUND_COST);
+        Self {
+            classes,
+            large_messages: OwnerQueue::default(),
+            is_large_job_running: false,
+        }
+    }
 }
 
 impl RequestQueue {

@@ -118,7 +118,11 @@ impl Signer {
                 has_served = true;
                 let round_count = match placement {
                     Placement::Inline if is_outranked => 1,
-                    _ => (self.workers).select_round_count(class, self.count_rounds(class, stage)),
+                    _ => (self.workers).select_round_count(
+                        class,
+                        stage,
+                        self.count_rounds(class, stage),
+                    ),
                 };
                 match stage {
                     Stage::Signing => self.sign_quantum(class, placement, round_count),

@@ -88,12 +88,7 @@ fn jobs_produce_the_same_envelopes_as_the_inline_path_and_restore_the_pool() {
 
 #[test]
 fn quantum_of_a_release_grows_only_if_every_worker_gets_as_much() {
-    for (round_count, expected) in [
-        (64, [32, 32]),
-        (100, [50, 32]),
-        (256, [128, 64]),
-        (390, [128, 128]),
-    ] {
+    for (round_count, expected) in [(64, [32, 32]), (100, [50, 32]), (390, [64, 64])] {
         let mut harness = start_with_workers(2);
         for numbers in [0..round_count / 2, round_count / 2..round_count] {
             queue_files(&mut harness, 0, TrafficClass::Release, numbers);
@@ -126,6 +121,31 @@ fn single_requests_get_their_replacements_during_a_release() {
     for number in 1000..1020 {
         let reply = request_share(&mut harness, 1, &number.to_string());
         assert!(reply.replacement.is_some(), "request {number}");
+    }
+}
+
+#[test]
+fn quantum_of_a_release_replies_on_few_links_and_coordinators_alternate() {
+    let mut harness = start_with_workers(1);
+    let requests = [0, 1].map(|index| {
+        let numbers = 200 * index..200 * (index + 1);
+        queue_files(&mut harness, index, TrafficClass::Release, numbers)
+    });
+    for quantum_index in 0..4 {
+        harness.replies.clear();
+        assert_eq!(
+            [finish_jobs(&mut harness), finish_jobs(&mut harness)],
+            [1, 1]
+        );
+        let own_requests = requests[quantum_index % 2].iter();
+        let share_count = own_requests
+            .filter_map(|request| find_share_index(&harness, request))
+            .count();
+        assert!(
+            share_count >= 48,
+            "{share_count} of {}",
+            harness.replies.len()
+        );
     }
 }
 
