@@ -17,7 +17,7 @@
 
 Bans and the signer's own exclusions are still fetched, since each process needs those proofs.
 
-**What remains.** A start still lists each file and evicts its pages, with three system calls and no write. It parses the audit log's last segment, of at most 16 MiB. The leader's listing has every evidence id of the signer's groups.
+**What remains.** A start still lists each file and evicts its pages, with a few system calls and no write. It parses the audit log's last segment, of at most 16 MiB. The leader's listing has every evidence id of the signer's groups.
 
 **Cost.** One more inode for each exclusion. The first start after the upgrade still verifies all bundles.
 
