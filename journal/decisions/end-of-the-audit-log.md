@@ -32,13 +32,14 @@ If the head file goes back with the log, the disk equals that of a signer that w
 | Whether a start waits for it | No. The signer may continue the shorter chain, so it looks for the hash in its segment. | Waiting lets a silent registry stop a signer. Comparing only positions misses a log that has grown past the lost head. |
 | How the loss is recorded | A file in `audit/`. | A new segment that continues from the lost hash, as above. The chain may have forked by then, and the writer would have to stop for it. |
 | Old heads that a registry replays | Each head has the count of recorded rollbacks, and one below the log's is ignored. | A list of lost heads grows with each replay. |
+| A second restore | Each head repeats the last 16 lost heads, and readers look for each in the log again. | The first version stored one loss and sent only the count. [A second restore then hid it](../bugs/second-restore-hid-a-rollback.md). |
 | A new disk | The loss is recorded, and lists are still given, since each shows where the log starts. | Without lists, five new disks in a group's life would end its proofs for good. |
 
 A signer replaces a gateway's head only after it has compared it, and has synced the record of a loss. It answers no query for a list during a comparison.
 
 ## What remains
 
-Records that no gateway has heard of (K59). Ending that needs another party's acknowledgement before each share leaves: a second wide-area round trip for each request, and a registry that can stop the signer.
+Records that no gateway has heard of, or has not saved before its own crash (K59). Ending that needs another party's acknowledgement before each share leaves: a second wide-area round trip for each request, and a registry that can stop the signer.
 A registry can also withhold a head. `--expect-hash` covers both, up to the last hash that the operator kept.
 
 ## Cost

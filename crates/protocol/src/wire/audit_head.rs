@@ -3,12 +3,15 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use super::{decode_message, encode_message};
 use crate::{Canonical, Hash, Name, Signed};
 
 /// The first byte of these frames. A role's own messages start with a variant index.
 const FRAME_TAG: u8 = u8::MAX - 3;
+
+pub const MAX_LOST_HEAD_COUNT: usize = 16;
 
 /// A signer's statement that its audit log is durable up to one line. The operator key signs it, so no
 /// gateway can invent a loss.
@@ -23,6 +26,18 @@ pub struct AuditHead {
     pub unix_ms: u64,
     /// How many rollbacks the log had recorded. A head from before the last one shows no further loss.
     pub rollback_count: u64,
+    /// What the log had recorded as lost, which a further rollback must not hide.
+    pub lost_heads: Vec<LostHead>,
+}
+
+/// The fields of an earlier [`AuditHead`].
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct LostHead {
+    pub segment_index: u64,
+    pub hash: Hash,
+    pub unix_ms: u64,
 }
 
 impl Canonical for AuditHead {
@@ -44,6 +59,9 @@ impl AuditHeadMessage {
 
     /// Returns `None` for a role's own frame, and for a malformed one, which the role then rejects.
     pub fn decode_frame(frame: &[u8]) -> Option<Self> {
-        decode_message(frame.strip_prefix(&[FRAME_TAG])?).ok()
+        match decode_message(frame.strip_prefix(&[FRAME_TAG])?).ok()? {
+            Self::Replace(head) if head.body.lost_heads.len() > MAX_LOST_HEAD_COUNT => None,
+            message => Some(message),
+        }
     }
 }

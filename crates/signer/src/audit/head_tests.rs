@@ -142,6 +142,7 @@ fn record_head(directory: &Path, head: LogHead, rollback_count: u64) -> Option<R
         hash: head.hash,
         unix_ms: 1,
         rollback_count,
+        lost_heads: Vec::new(),
     };
     record_rollback(directory, &head, 2).unwrap()
 }

@@ -30,7 +30,7 @@ pub(crate) use reader::read_last_headers;
 pub use reader::{AuditError, Entry, LogSummary, TornTail, read_log};
 pub use record::{AUDIT_LOG_VERSION, Event, JobSummary, Record, StatementSummary};
 pub use rollback::Rollback;
-pub(crate) use rollback::record_rollback;
+pub(crate) use rollback::{RollbackFile, record_rollback};
 pub use search::{Filter, SearchResult, search_log};
 pub use segment::{INITIAL_HASH, open_segment_file};
 pub(crate) use writer::LogWriter;

@@ -20,7 +20,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::audit::{LogHead, Rollback, record_rollback};
+use crate::audit::{LogHead, RollbackFile, record_rollback};
 
 /// From a sync to its report, so that the rounds of a release come first.
 const REPORT_DELAY: Duration = Duration::from_millis(200);
@@ -136,8 +136,9 @@ impl HeadReporter {
     /// Blocks.
     fn check_head(&self, head: &Signed<AuditHead>) -> anyhow::Result<()> {
         let position = get_position(&head.body);
-        if self.lock_known_heads().contains(&position)
-            || LogHead::read(&self.directory) == Some(position)
+        let is_known = self.lock_known_heads().contains(&position);
+        if head.body.lost_heads.is_empty()
+            && (is_known || LogHead::read(&self.directory) == Some(position))
             || head.body.deployment_id != self.deployment_id
             || head.verify(&get_public_key(&self.operator_key)).is_err()
         {
@@ -187,14 +188,15 @@ impl HeadReporter {
     /// Returns `None` for a log without a record. Blocks.
     fn read_head(&self) -> Option<AuditHead> {
         let head = LogHead::read(&self.directory).filter(|head| head.is_after(1, 1))?;
-        let rollback = Rollback::read(&self.directory).ok()?;
+        let rollbacks = RollbackFile::read(&self.directory).ok()?;
         Some(AuditHead {
             deployment_id: self.deployment_id.clone(),
             segment_index: head.segment_index,
             line_count: head.line_count,
             hash: head.hash,
             unix_ms: get_unix_ms(),
-            rollback_count: rollback.map_or(0, |rollback| rollback.count),
+            rollback_count: rollbacks.count,
+            lost_heads: rollbacks.list_lost_heads(),
         })
     }
 

@@ -157,3 +157,34 @@ async fn signer_reports_its_last_record_when_it_stops() {
     assert!(receive_head(&mut cluster).await.body.line_count > first_head.body.line_count);
     assert!(cluster.wait_for_exit().await.success());
 }
+
+#[tokio::test]
+async fn rollback_outlasts_a_second_restore_and_ends_when_the_records_return() {
+    let mut cluster = Cluster::start("").await;
+    let mut backups = Vec::new();
+    for name in ["monday", "tuesday", "wednesday"] {
+        sign_file(&mut cluster, name).await;
+        backups.push(LOG_FILES.map(|name| fs::read(cluster.get_path(name)).unwrap()));
+    }
+    return_head(&cluster, None);
+    let mut head = receive_head(&mut cluster).await;
+    let lost_hash = head.body.hash;
+    for (index, backup) in backups.into_iter().enumerate() {
+        kill_signer(&mut cluster).await;
+        // The first two replace the directory, and the complete one is copied over it.
+        if index == 1 {
+            fs::remove_file(cluster.get_path("data/audit/rollback.json")).unwrap();
+        }
+        for (name, bytes) in LOG_FILES.iter().zip(backup) {
+            fs::write(cluster.get_path(name), bytes).unwrap();
+        }
+        cluster.start_signer().await;
+        return_head(&cluster, Some(&head));
+        head = receive_head(&mut cluster).await;
+        let (has_list, rollback) = check_head(&mut cluster, &head).await;
+        assert_eq!(
+            (has_list, rollback.map(|rollback| rollback.lost_hash)),
+            (index == 2, (index < 2).then_some(lost_hash))
+        );
+    }
+}
