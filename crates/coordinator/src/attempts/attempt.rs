@@ -152,7 +152,7 @@ impl Attempt {
     }
 
     /// A package of a release, of backfill or of a new leader's backlog is allowed the time for a long queue, so a paused
-    /// member would delay it by as much. Once `member` leaves only a few others pending, these get as much time beyond
+    /// member would delay it by as much. Once `member` leaves only a few others pending, these get about as much time beyond
     /// their latencies as it has needed.
     pub fn shorten_timeouts(&mut self, now: Duration, member: MemberIndex) {
         let other_mask = self.pending_mask & !MemberMask::from_member(member);
@@ -162,7 +162,9 @@ impl Attempt {
         let queueing_delay = (now - self.sent_at).saturating_sub(self.get_slot(member).latency);
         let allowance = match self.class {
             TrafficClass::Backfill => BACKFILL_ALLOWANCE_FACTOR * queueing_delay + SILENCE_TIMEOUT,
-            TrafficClass::Single | TrafficClass::Release => queueing_delay,
+            // A signer serves the coordinators in turn, so equal members differ by a part of their queue.
+            TrafficClass::Release => queueing_delay * 3 / 2,
+            TrafficClass::Single => queueing_delay,
         };
         for slot in &mut self.slots {
             let timeout = slot.idle_timeout + allowance;
