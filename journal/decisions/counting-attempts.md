@@ -24,6 +24,7 @@ The ordinary seeds rarely need the cheater, so `simulate --needed-cheater` does,
 
 | version | failing seeds | cause |
 | --- | --- | --- |
+| The final version, with a leader that sends no permits | 62 of 100, with up to 15 spoiled attempts | Each coordinator counts alone. |
 | Permits | 49 of 300 | Three covering sets and a hedge. A new leader permitted attempts before all reports had arrived. Some had a cheater that was over 5 s late, which later seeds leave out. |
 | Third sets are announced, and a new leader waits for the reports of a request that any report names | 9 of 300, and 41 of 1,000 | It dispatched a request as a first one before any report had named it. |
 | Followers are told which requests may have three attempts | 12 of 1,000 | A follower heard that before it had applied the acceptance. With delays of up to 200 ms, a hedge crossed the announcement, and jitter made coordinators seem silent. One seed took a cheater because honest members had reached the limit. |
@@ -45,7 +46,20 @@ Both are the known issue K69. In neither has any member seen an invalid share ye
 
 ## Results
 
-With 4,000 groups and four coordinators, 3,293 requests lost one attempt, 569 two and 138 three.
+Each group has 3 of 4, one retired member and the cheater, and gets one request. All nodes ran on one busy machine, in a development build, once for each row.
+
+| groups | coordinators | CPUs | requests with 1, 2, 3 and more spoiled attempts | last exclusion | most verifications a second |
+| --- | --- | --- | --- | --- | --- |
+| 4,000 | 2, with a leader change | 4 | 3,982, 18, 0, 0 | 13 s | 3,889 |
+| 4,000, as backfill | 6, with a leader change | 4 | 3,821, 179, 0, 0 | 10 s | 3,589 |
+| 12,000, before the hold | 12 | 4 | 9,906, 2,049, 44, 1 | 138 s | 3,239 |
+| 12,000 | 12 | 32 | 11,848, 152, 0, 0 | 19 s | 6,263 |
+| 12,000 | 4 | 32 | 11,930, 70, 0, 0 | 16 s | 6,103 |
+| 600 of 43 of 64 | 4 | 32 | 592, 8, 0, 0 | 11 s | 3,989 |
+| 1,000 | 4, of which one runs 0.3.0 and one 0.4.0 | 4 | 948, 50, 2, 0 | 4 s | 3,598 |
+
+The one fourth attempt was not traced. Starved coordinators that seemed silent would explain it, so claims about a convicted member now count in full whatever their sender's health.
+The *hold* keeps a request at the leader while its needed cheater's proof is queued. Without it, each coordinator got the request only to be denied a permit. Its gain was not measured by itself.
 
 ## Costs
 
