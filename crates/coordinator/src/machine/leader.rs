@@ -44,7 +44,7 @@ impl Coordinator {
             GatewayToCoordinator::DispatchBatch(batch) => self.handle_batch(now, batch),
             GatewayToCoordinator::Cancel { request_id } => {
                 if let Some(serial) = self.requests.find_serial(&request_id) {
-                    self.requests.cancel(serial, &self.attempts);
+                    self.requests.cancel(now, serial, &self.attempts);
                 }
                 self.cancel_permit(now, request_id);
             }

@@ -340,7 +340,10 @@ impl Coordinator {
                 .demotion
                 .record_valid_share(now, attempt.sent_at);
         }
-        if let Some(request) = self.requests.remove_signed(attempt.request_serial) {
+        if let Some(request) = self
+            .requests
+            .remove_signed(attempt.request_serial, attempt.request_id)
+        {
             self.metrics.signatures.inc();
             self.permits.remove_request(attempt.request_id);
             let result = CoordinatorToGateway::Signed {

@@ -4,7 +4,7 @@ mod policy_declines;
 mod request;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet, hash_map::Entry},
     ops::{Index, IndexMut},
     time::Duration,
 };
@@ -48,8 +48,8 @@ pub struct Requests {
     credit: Credit,
     requests: BTreeMap<u64, Box<Request>>,
     serials: HashMap<RequestId, u64>,
-    /// Large requests whose attempts may still finish, by serial number. Those attempts hold their statements anyway.
-    cancelled_requests: BTreeMap<u64, Box<Request>>,
+    /// Requests whose slow attempts may still finish, with their serial numbers. Those attempts hold their statements anyway.
+    cancelled_requests: HashMap<RequestId, (u64, Box<Request>)>,
     next_serial: u64,
     size_bytes: usize,
     /// By group index. No entry is zero.
@@ -87,7 +87,7 @@ impl Requests {
             credit,
             requests: BTreeMap::new(),
             serials: HashMap::new(),
-            cancelled_requests: BTreeMap::new(),
+            cancelled_requests: HashMap::new(),
             next_serial: 0,
             size_bytes: 0,
             group_loads: HashMap::new(),
@@ -176,11 +176,8 @@ impl Requests {
         {
             return false;
         }
-        let is_same = |_: &u64, request: &mut Box<Request>| {
-            (request.dispatch.request_id, request.dispatch.authorization)
-                == (dispatch.request_id, dispatch.authorization)
-        };
-        let cancelled = self.cancelled_requests.extract_if(.., is_same).next();
+        let cancelled = (self.cancelled_requests.remove(&dispatch.request_id))
+            .filter(|(_, request)| request.dispatch.authorization == dispatch.authorization);
         let (serial, mut request) = cancelled.unwrap_or_else(|| {
             self.next_serial += 1;
             (
@@ -242,25 +239,39 @@ impl Requests {
         Some(request)
     }
 
-    /// Frees the request's credit. A large one is remembered, so that no transfer in progress is
-    /// wasted when the leader's lease is shorter than it.
-    pub fn cancel(&mut self, serial: u64, attempts: &Attempts) {
-        if let Some(request) = self.remove(serial)
-            && request.get_cost() > LARGE_PACKAGE_COST
-            && attempts.has_attempt(serial)
-        {
-            self.cancelled_requests.insert(serial, request);
+    /// Frees the request's credit. It is remembered while it has a large attempt, or a slow one that can
+    /// complete, so that its signature is still sent when a transfer or a member's disk outlasts the leader's lease.
+    pub fn cancel(&mut self, now: Duration, serial: u64, attempts: &Attempts) {
+        let Some(request) = self.remove(serial) else {
+            return;
+        };
+        let is_remembered = match request.get_cost() > LARGE_PACKAGE_COST {
+            true => attempts.has_attempt(serial),
+            false => attempts.iter_round_counters(serial).any(|counter| {
+                let attempt = &attempts[counter];
+                attempt.can_complete() && now >= attempt.sent_at + MAX_MEASURED_TIMEOUT
+            }),
+        };
+        if is_remembered {
+            (self.cancelled_requests).insert(request.dispatch.request_id, (serial, request));
         }
     }
 
-    pub fn remove_signed(&mut self, serial: u64) -> Option<Box<Request>> {
+    pub fn remove_signed(&mut self, serial: u64, request_id: RequestId) -> Option<Box<Request>> {
         self.remove(serial)
-            .or_else(|| self.cancelled_requests.remove(&serial))
+            .or_else(|| match self.cancelled_requests.entry(request_id) {
+                Entry::Occupied(entry) if entry.get().0 == serial => Some(entry.remove().1),
+                _ => None,
+            })
     }
 
     pub fn prune_cancelled(&mut self, attempts: &Attempts) {
-        self.cancelled_requests
-            .retain(|serial, _| attempts.has_attempt(*serial));
+        if !self.cancelled_requests.is_empty() {
+            let serials: HashSet<_> = (attempts.iter_active_and_inactive())
+                .map(|attempt| attempt.request_serial)
+                .collect();
+            (self.cancelled_requests).retain(|_, (serial, _)| serials.contains(serial));
+        }
     }
 
     pub fn clear(&mut self) {

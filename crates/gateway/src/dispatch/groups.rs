@@ -14,7 +14,7 @@ use frostproof_protocol::{Group, Manifest, Name, Priority, RequestId, wire::Traf
 use frostproof_store::Request;
 
 use super::{
-    MIN_MARGIN, TURN_SIZE,
+    FULL_TIMEOUT, MIN_MARGIN, TURN_SIZE,
     coordinators::{CoordinatorIndex, Coordinators, Load},
     queues::ByClass,
     release_detector::ReleaseDetector,
@@ -29,6 +29,8 @@ const INITIAL_LATENCY: Duration = WIDE_AREA_ROUND_TRIP.checked_div(2).unwrap();
 const TRANSFER_TIME_PER_BYTE: Duration = Duration::from_nanos(100);
 /// A coordinator has time for a refill of its pools and for a retry before another gets the request.
 const ROUND_TRIPS_PER_DISPATCH: u32 = 3;
+/// A share waits for at most two syncs, and a signer declines while one takes over 10 s.
+const MAX_SLOW_TIME: Duration = Duration::from_secs(20);
 
 pub(super) type GroupIndex = usize;
 
@@ -63,6 +65,8 @@ pub(super) struct GroupState {
     /// The time of the first failure since the last signature, and how long its request had then waited for one.
     first_failure: Option<(Duration, Duration)>,
     pub last_signed_at: Option<Duration>,
+    /// Until then the circuit stays closed: a signature has outlasted its lease, so a failure may only be as slow.
+    slow_until: Duration,
     /// The single requests that its last result allows it at one coordinator: a turn more than it
     /// had in flight, unless that result was slow. So a group that stalls gains no further credit.
     pub earned_single_count: usize,
@@ -127,6 +131,7 @@ impl Groups {
                 failing_since_unix_ms: None,
                 first_failure: None,
                 last_signed_at: None,
+                slow_until: Duration::ZERO,
                 earned_single_count: 0,
                 shares: Vec::new(),
                 releases: ReleaseDetector::default(),
@@ -291,9 +296,16 @@ impl GroupState {
         let wait =
             (self.last_signed_at).map_or(age, |time| age.min(now.monotonic.saturating_sub(time)));
         self.first_failure.get_or_insert((now.monotonic, wait));
-        let is_confirmed =
-            (coordinators.iter_responsive()).all(|(index, _)| self.get_share(index).is_failing);
+        let is_confirmed = now.monotonic >= self.slow_until
+            && (coordinators.iter_responsive()).all(|(index, _)| self.get_share(index).is_failing);
         (self.breaker).record_failure(is_first_of_request, is_confirmed);
+    }
+
+    /// `duration` is the time from a dispatch to its signature.
+    pub(super) fn record_signing_time(&mut self, now: Duration, duration: Duration) {
+        if duration >= FULL_TIMEOUT {
+            self.slow_until = self.slow_until.max(now + duration.min(MAX_SLOW_TIME));
+        }
     }
 
     pub(super) fn clear_failures(&mut self) {

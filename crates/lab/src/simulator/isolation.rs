@@ -377,12 +377,25 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: syncs that outlast the lease limit the signing rate")]
-    fn known_issue_k9_members_with_syncs_of_seven_seconds_sign_few_requests() {
-        assert_eq!(
-            count_finished_with_slow_syncs(7),
-            20,
-            "known issue: syncs that outlast the lease limit the signing rate"
+    fn members_with_syncs_of_seven_seconds_sign_every_request() {
+        assert_eq!(count_finished_with_slow_syncs(7), 20);
+    }
+
+    /// A share can wait for two syncs, so 14 s stand for a disk that takes 7 s.
+    #[test]
+    fn members_with_slow_syncs_keep_up_with_a_steady_load() {
+        let mut simulation = start_cluster(|plan| plan.dealer.coordinator_count = 4);
+        simulation.plan.sync_delay = Duration::from_secs(14);
+        let mut ids = Vec::new();
+        for _ in 0..60 {
+            ids.extend(submit_payloads(&mut simulation, "group-0", 5, 200));
+            run_for(&mut simulation, 1);
+        }
+        run_for(&mut simulation, 30);
+        let finished_count = count_finished(&simulation, &ids);
+        assert!(
+            finished_count >= ids.len() * 3 / 4,
+            "{finished_count} are finished"
         );
     }
 
