@@ -23,7 +23,7 @@ const SYNCED_COUNT_PREFIX: &str = r#","synced_line_count":"#;
 /// That prefix, any count and the line's end.
 const MAX_SUFFIX_BYTES: usize = 48;
 const HASH_DIGIT_COUNT: usize = 64;
-const TYPICAL_LINE_BYTES: usize = 1280;
+pub(super) const TYPICAL_LINE_BYTES: usize = 1280;
 const READ_BUFFER_BYTES: usize = 64 << 10;
 /// A disk writes a sector completely or not at all.
 const SECTOR_BYTES: usize = 512;

@@ -22,8 +22,8 @@ use super::{
     duplicates::{keep_existing_records, resolve_duplicate},
     head::LogHead,
     segment::{
-        INITIAL_HASH, PADDING, SegmentScanner, Tail, encode_line, get_archive_path,
-        get_segment_path, list_segments, open_segment_file,
+        INITIAL_HASH, PADDING, SegmentScanner, TYPICAL_LINE_BYTES, Tail, encode_line,
+        get_archive_path, get_segment_path, list_segments, open_segment_file,
     },
     segment_file::{Cursor, DIRECT_BLOCK_BYTES, SegmentFile},
 };
@@ -151,6 +151,21 @@ impl LogWriter {
             }
         }
         create_segment(next_segment)
+    }
+
+    /// Extends the padding with one sync if `record_count` records would probably exceed it.
+    /// [`Self::append_records`] would sync for each small extension.
+    pub fn reserve_records(&mut self, record_count: usize) -> io::Result<()> {
+        let byte_count =
+            ((record_count * TYPICAL_LINE_BYTES) as u64).min(2 * MAX_PREALLOCATED_BYTES);
+        let end_offset = self.cursor.offset + byte_count + DIRECT_BLOCK_BYTES as u64;
+        if record_count == 0 || self.is_sealed || end_offset <= self.allocated_bytes {
+            return Ok(());
+        }
+        let extension_bytes = self
+            .get_extension_bytes()
+            .max(byte_count.min(MAX_PREALLOCATED_BYTES));
+        self.write_padding(&self.cursor.clone(), end_offset + extension_bytes)
     }
 
     /// Writes and syncs `records`. After an error, call it again with at least the same records:
@@ -337,6 +352,18 @@ mod tests {
         super::{archive_tests::create_record, read_log},
         *,
     };
+
+    #[test]
+    fn burst_needs_one_extension() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut writer = LogWriter::open(directory.path(), PublicKey([1; 32]), 0).unwrap();
+        let records = Vec::from_iter((0..1000).map(create_record));
+        writer.reserve_records(records.len()).unwrap();
+        let durable_bytes = writer.allocated_bytes;
+        writer.append_records(&records).unwrap();
+        assert_eq!(writer.allocated_bytes, durable_bytes);
+        assert_eq!(read_log(directory.path(), drop).unwrap().record_count, 1001);
+    }
 
     /// An append that exceeds the durable padding needs a second sync.
     #[test]

@@ -417,7 +417,10 @@ impl Shared {
         let unix_ms = get_unix_ms();
         let headers = mem::take(&mut batch.headers).into_iter();
         header_file.buffer_headers(headers.map(|header| (unix_ms, header)));
+        writer.reserve_records(batch.records.len())?;
         let started_at = Instant::now();
+        // Each sync has its own `STALL_TIMEOUT`.
+        self.lock_state().busy_since = Some(started_at);
         let needs_sync = !batch.records.is_empty() || batch.needs_header_sync;
         if needs_sync {
             // On a fast disk, starting a thread costs about as much as the second sync.
@@ -450,7 +453,6 @@ impl Shared {
             }
         }
         let can_defer_files = state.is_congested(Instant::now()) && !state.is_stopping;
-        // The writes below have their own `STALL_TIMEOUT`.
         state.busy_since = Some(Instant::now());
         let is_disk_free = state.is_disk_fast && state.queued.is_empty();
         drop(state);
