@@ -12,4 +12,4 @@
 
 **Cost and limit.** One thread start per batch on a slow disk. At 5 s per sync the rate is about half of the load, and at 7 s about a tenth, where 0.2.0 signs 70 to 90%: it answered a repeated round without storing its header, which let an equivocator escape ([lost-headers.md](lost-headers.md)).
 
-**Tests.** `concurrent_writes_overlap_and_report_either_error`. In the simulator, `known_issue_k9_members_with_syncs_of_seven_seconds_sign_few_requests` shows the limit.
+**Tests.** `concurrent_writes_overlap_and_report_either_error`. The limit was [removed later](syncs-that-outlast-the-lease.md).

@@ -82,6 +82,20 @@ fn group_that_cannot_sign_gets_one_probe_a_second_and_resumes_oldest_first() {
 }
 
 #[test]
+fn slow_signature_keeps_the_circuit_closed_for_as_long_again() {
+    let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
+    submit_labeled_requests(&mut harness, "slow", 1);
+    model.run(&mut harness, 8100, |_, _| Reply::Sign { latency_ms: 8000 });
+    assert_eq!(harness.reader.get_totals().signed_count, 1);
+    for (prefix, is_open) in [("a", false), ("b", true)] {
+        submit_labeled_requests(&mut harness, prefix, 10);
+        model.run(&mut harness, 7000, |_, _| Reply::SixMembersAreSilent);
+        let mut groups = harness.gateway.list_stalled_groups();
+        assert_eq!(groups.any(|group| group.is_circuit_open), is_open);
+    }
+}
+
+#[test]
 fn expired_requests_are_all_refused_within_ten_seconds() {
     for reply in [Reply::SixMembersDecline, Reply::SixMembersAreSilent] {
         let (mut harness, mut model) = (Harness::new(), CoordinatorModel::default());
