@@ -14,6 +14,7 @@
 | Signatures came once in each sync, and the group's circuit opened in between. Each released two requests, often ones that were already in flight. A burst also extended a young log in steps of 64 KiB, each with a sync. | A signature that outlasts its lease keeps the circuit closed for as long again, and a burst gets one extension. | 8.3 |
 
 In the last run the group kept up from about 55 s on, with a median wait of 12 s. The 25 requests that outlasted the client's timeout of 40 s had all arrived in the fault's first 7 s.
+That run measured a signature's time from its last dispatch. The test of the circuit then showed that a released request is often dispatched again just before its signature, so the time now counts from its arrival.
 The simulator had kept up after the first fix alone, since it has no files and syncs each batch by itself.
 
 The rows from the second on also have the limit on a member's unverified attempts. Without it, a coordinator sent the slow member a further package of each request every second.

@@ -301,10 +301,11 @@ impl GroupState {
         (self.breaker).record_failure(is_first_of_request, is_confirmed);
     }
 
-    /// `duration` is the time from a dispatch to its signature.
-    pub(super) fn record_signing_time(&mut self, now: Duration, duration: Duration) {
-        if duration >= FULL_TIMEOUT {
-            self.slow_until = self.slow_until.max(now + duration.min(MAX_SLOW_TIME));
+    /// Call it for the signature of a request that had failed. Its last dispatch may be much later than
+    /// the one that started its attempt, so `age` counts from its arrival.
+    pub(super) fn record_late_signature(&mut self, now: Duration, age: Duration) {
+        if (FULL_TIMEOUT..=MAX_SLOW_TIME).contains(&age) {
+            self.slow_until = self.slow_until.max(now + age);
         }
     }
 

@@ -121,7 +121,7 @@ impl Dispatcher {
             pending.was_suspended,
         );
         let terms = get_terms(pending);
-        let sent_at = (pending.find_dispatch(index)).map_or(now, |record| record.sent_at);
+        let (has_failed, age) = (pending.has_failed, now.saturating_sub(pending.received_at));
         let has_awaited_members = (pending.find_dispatch(index))
             .is_some_and(|record| record.get_state() == DispatchState::Blocked);
         if let Some(timed_from) = pending
@@ -161,7 +161,9 @@ impl Dispatcher {
         let group = &mut self.groups[group_index];
         group.working_coordinator = Some(index);
         group.last_signed_at = Some(now);
-        group.record_signing_time(now, now - sent_at);
+        if has_failed {
+            group.record_late_signature(now, age);
+        }
         let released_keys = group.breaker.record_success(key, &terms, was_suspended);
         // Members that have returned end a failure that all requests shared.
         let oldest_count = TURN_SIZE * usize::from(was_suspended && has_awaited_members);
