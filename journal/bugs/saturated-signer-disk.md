@@ -4,7 +4,7 @@
 
 **Symptom.** With 30 signers on one disk of 50 operations/s, the groups that needed them waited up to 7.5 s. The limit is 3 s.
 
-**Cause.** A slow member gets further attempts, and each of their headers needed a sync of the header file. Each signer also synced a checkpoint every second, and now and then extended its log.
+**Cause.** A slow member gets further attempts, and each of their headers needed a sync of the header file. Each signer also synced a checkpoint every second, saved the bundles of exclusions, and now and then extended its log.
 
 **Fix.** A share waits for one sync, that of the audit log, and a slow disk defers all others. [The decision](../decisions/one-sync-for-a-batch.md) has the design, the figures and the cost.
 

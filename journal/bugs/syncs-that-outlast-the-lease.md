@@ -15,6 +15,7 @@
 
 In the last run the group kept up from about 55 s on, with a median wait of 12 s. The 25 requests that outlasted the client's timeout of 40 s had all arrived in the fault's first 7 s.
 That run measured a signature's time from its last dispatch. The test of the circuit then showed that a released request is often dispatched again just before its signature, so the time now counts from its arrival.
+With that, a development build signed 7.7 a second and kept up from about 75 s on. It signed nothing from 17 to 45 s, which was not traced, and 91 of 999 requests outlasted the timeout.
 The simulator had kept up after the first fix alone, since it has no files and syncs each batch by itself.
 
 The rows from the second on also have the limit on a member's unverified attempts. Without it, a coordinator sent the slow member a further package of each request every second.
