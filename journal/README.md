@@ -23,11 +23,13 @@ One entry for each key decision, with its options, figures and failures.
 | [batching](decisions/batching.md) | Batching |
 | [boot-gate](decisions/boot-gate.md) | The boot gate |
 | [bound-rounds](decisions/bound-rounds.md) | An exclusion waited for members that could not object |
+| [bursts-on-separate-machines](decisions/bursts-on-separate-machines.md) | Releases and restarts on separate machines |
 | [canonical-encoding](decisions/canonical-encoding.md) | Canonical encoding and the bundle file |
 | [case-contents](decisions/case-contents.md) | A case carries only the accused envelope |
 | [check-of-0.4.0](decisions/check-of-0.4.0.md) | The independent check of 0.4.0 |
 | [ci-time](decisions/ci-time.md) | The time of CI |
 | [client-hedging](decisions/client-hedging.md) | Hedging in the clients |
+| [client-limits](decisions/client-limits.md) | A client bounds its own work |
 | [client-retries](decisions/client-retries.md) | Retries in the client and in `frostproof sign` |
 | [clients-across-regions](decisions/clients-across-regions.md) | Clients across regions |
 | [commands-that-need-damaged-files](decisions/commands-that-need-damaged-files.md) | Commands that need a damaged file |
@@ -39,6 +41,7 @@ One entry for each key decision, with its options, figures and failures.
 | [coordinator-rounds](decisions/coordinator-rounds.md) | One round trip or two |
 | [coordinator-stragglers](decisions/coordinator-stragglers.md) | Stragglers: a timeout, or several signing sets |
 | [cost-of-the-fixes-after-0.4.0](decisions/cost-of-the-fixes-after-0.4.0.md) | What the fixes after 0.4.0 cost a release wave |
+| [counting-attempts](decisions/counting-attempts.md) | Counting a request's attempts across coordinators |
 | [covering-by-risk](decisions/covering-by-risk.md) | Covering by measured risk, and where the slowest requests wait |
 | [covering-sets](decisions/covering-sets.md) | Covering sets in place of predicting stragglers |
 | [cpu-per-signature](decisions/cpu-per-signature.md) | CPU per signature |
@@ -76,6 +79,7 @@ One entry for each key decision, with its options, figures and failures.
 | [header-windows](decisions/header-windows.md) | The leader's header windows at 20,000 signatures a second |
 | [hints](decisions/hints.md) | Hints from the coordinator |
 | [http-api](decisions/http-api.md) | The HTTP API: where requests are admitted, and how tokens are revoked |
+| [huge-pages](decisions/huge-pages.md) | Transparent huge pages in gateways and coordinators |
 | [incremental-editions](decisions/incremental-editions.md) | An edition costs its change |
 | [independent-check](decisions/independent-check.md) | The independent check on separate machines |
 | [interface-timings](decisions/interface-timings.md) | Timings of the commands and the single calls |
@@ -84,6 +88,7 @@ One entry for each key decision, with its options, figures and failures.
 | [lab-measurement](decisions/lab-measurement.md) | Measuring a cluster from the machine that runs it |
 | [large-commands](decisions/large-commands.md) | Large commands in the log |
 | [large-payload-backlog](decisions/large-payload-backlog.md) | A backlog of large payloads |
+| [large-payload-stalls](decisions/large-payload-stalls.md) | What other requests wait for beside large payloads |
 | [large-releases](decisions/large-releases.md) | Large releases and other groups |
 | [lasting-path-changes](decisions/lasting-path-changes.md) | Timeouts after a path has become longer for good |
 | [leader-batches](decisions/leader-batches.md) | Batches, classes and distances at the leader |
@@ -97,12 +102,14 @@ One entry for each key decision, with its options, figures and failures.
 | [manifest-validation](decisions/manifest-validation.md) | Validating 60,000 verifying shares |
 | [many-machines](decisions/many-machines.md) | Tens of machines, and 1,000 |
 | [mass-restarts](decisions/mass-restarts.md) | Restarts of coordinators and signers |
+| [member-time-in-a-release](decisions/member-time-in-a-release.md) | A member's time in a release |
 | [membership](decisions/membership.md) | Changing the gateways |
 | [move-and-repair-of-segments](decisions/move-and-repair-of-segments.md) | The speed of the move into segments, and commands that wait for a repair |
 | [nonce-commitments](decisions/nonce-commitments.md) | The library for nonce commitments |
 | [nonce-pools](decisions/nonce-pools.md) | Where a signer keeps its nonces |
 | [object-ownership](decisions/object-ownership.md) | Which objects a cluster owns, and which it may delete |
 | [one-commit-at-a-time](decisions/one-commit-at-a-time.md) | One commit at a time |
+| [one-sync-for-a-batch](decisions/one-sync-for-a-batch.md) | One sync for a batch of shares |
 | [openpgp-and-minisign](decisions/openpgp-and-minisign.md) | OpenPGP and minisign |
 | [operations](decisions/operations.md) | The console, metrics and backups |
 | [outcomes-name-their-sequence](decisions/outcomes-name-their-sequence.md) | Outcomes name their request's sequence |
@@ -115,10 +122,12 @@ One entry for each key decision, with its options, figures and failures.
 | [preconditions-of-calls-and-commands](decisions/preconditions-of-calls-and-commands.md) | Each call and command names its state, or happens once |
 | [provisioning](decisions/provisioning.md) | From key packages to a manifest |
 | [proxy](decisions/proxy.md) | Failover for callers that do not hedge |
+| [receive-windows](decisions/receive-windows.md) | TCP's receive window in a release |
 | [recovery-times](decisions/recovery-times.md) | Recovery after partitions and restarts |
 | [refused-links](decisions/refused-links.md) | Links below version 3 are refused |
 | [region-and-bulk-scenarios](decisions/region-and-bulk-scenarios.md) | Scenarios for regions and for a catalogue |
 | [release-timeline](decisions/release-timeline.md) | The timeline of a release, and the slowest single requests |
+| [restart-backlog](decisions/restart-backlog.md) | The backlog of a mass restart |
 | [restart-beside-a-dead-peer](decisions/restart-beside-a-dead-peer.md) | Restarting while a peer is dead |
 | [restart-marker](decisions/restart-marker.md) | A process restart beside dead peers |
 | [restored-memory](decisions/restored-memory.md) | What a restored signer can consult |
@@ -147,6 +156,7 @@ One entry for each key decision, with its options, figures and failures.
 | [signers-in-three-regimes](decisions/signers-in-three-regimes.md) | What a share costs: sparse, under Zipf traffic, and in bulk |
 | [simulator](decisions/simulator.md) | The deterministic simulator |
 | [specification-review](decisions/specification-review.md) | The code against its sources |
+| [spreading-a-release](decisions/spreading-a-release.md) | Spreading a release over coordinators and members |
 | [stall-diagnosis](decisions/stall-diagnosis.md) | Showing a stall |
 | [stock-tools](decisions/stock-tools.md) | How git, rpm, cosign and python-tuf call frostproof |
 | [store-cpu](decisions/store-cpu.md) | The store's CPU time, and a filter of request ids |
@@ -166,6 +176,7 @@ One entry for each key decision, with its options, figures and failures.
 | [unknown-is-not-zero](decisions/unknown-is-not-zero.md) | The status says what it does not know |
 | [upgrade](decisions/upgrade.md) | Upgrading a running 0.1.0 |
 | [value-log](decisions/value-log.md) | Requests leave the LSM tree |
+| [wait-under-overload](decisions/wait-under-overload.md) | The wait of an admitted request under overload |
 | [what-backfill-delays](decisions/what-backfill-delays.md) | What backfill delays |
 | [where-the-time-goes-after-tuning](decisions/where-the-time-goes-after-tuning.md) | Where the time goes after the second tuning |
 | [where-the-time-goes-with-batches](decisions/where-the-time-goes-with-batches.md) | Where the time goes with batches and classes |
@@ -208,14 +219,19 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [background-writes-ignored-the-reserve](bugs/background-writes-ignored-the-reserve.md) | Background writes ignored the disk's reserve |
 | [backup-during-the-move-filled-the-disk](bugs/backup-during-the-move-filled-the-disk.md) | A backup during the move into segments filled the disk |
 | [backup-staging](bugs/backup-staging.md) | A backup exposed all payloads to other users |
+| [batch-waited-although-a-gateway-returned](bugs/batch-waited-although-a-gateway-returned.md) | A batch waited for `Retry-After` although a gateway had returned (K22) |
 | [batched-heartbeats-stopped-dispatches](bugs/batched-heartbeats-stopped-dispatches.md) | Batched heartbeats stopped every repeated dispatch |
 | [blocked-log-pipe](bugs/blocked-log-pipe.md) | A blocked log pipe stopped all signing |
 | [body-buffer-copies](bugs/body-buffer-copies.md) | A large body's earlier buffers stayed resident |
 | [browser-tests-fail-during-elections](bugs/browser-tests-fail-during-elections.md) | End-to-end tests that failed now and then |
 | [browser-tests-hid-server-errors](bugs/browser-tests-hid-server-errors.md) | The browser tests hid server errors |
 | [byte-order-mark-inside-a-pem-file](bugs/byte-order-mark-inside-a-pem-file.md) | A byte order mark inside a PEM file hid a certificate |
+| [call-without-a-header-undid-later-ones](bugs/call-without-a-header-undid-later-ones.md) | A call without its header undid later ones |
+| [cancel-did-not-count-signed-requests](bugs/cancel-did-not-count-signed-requests.md) | `cancel` did not say that most requests were already signed |
 | [cancel-stopped-at-its-first-error](bugs/cancel-stopped-at-its-first-error.md) | `cancel` stopped at its first error |
 | [cancellation-readmits-a-cheater](bugs/cancellation-readmits-a-cheater.md) | A cancelled dispatch let a known cheater spoil further attempts |
+| [cancelled-calls-closed-their-connection](bugs/cancelled-calls-closed-their-connection.md) | Cancelled calls closed their HTTP/2 connection (K47) |
+| [case-backlog-slowed-a-release](bugs/case-backlog-slowed-a-release.md) | A backlog of cases slowed the release of a healthy group |
 | [case-behind-dead-links](bugs/case-behind-dead-links.md) | A leader that was cut off from the signers held its cases |
 | [case-burst-on-connect](bugs/case-burst-on-connect.md) | A connecting signer got all open cases at once |
 | [cases-after-a-ban](bugs/cases-after-a-ban.md) | A ban dismissed the cases of correct rounds |
@@ -230,6 +246,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [concurrent-imports](bugs/concurrent-imports.md) | Overlapping imports lost a secret share |
 | [concurrent-journal-fsync](bugs/concurrent-journal-fsync.md) | The store could report a state as durable after a failed fsync |
 | [concurrent-uploads](bugs/concurrent-uploads.md) | Overlapping uploads lost a public share |
+| [console-counts-spare-members-itself](bugs/console-counts-spare-members-itself.md) | The console showed spare members in a group that cannot sign |
 | [console-keeps-old-requests](bugs/console-keeps-old-requests.md) | The console showed requests as pending after they had finished |
 | [console-misreports-recovery](bugs/console-misreports-recovery.md) | The console misreported groups while gateways recovered |
 | [correction-at-a-replaced-voter](bugs/correction-at-a-replaced-voter.md) | A correction that was published at a replaced voter reached no other node |
@@ -282,9 +299,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [fork-joined-its-cluster-during-the-upgrade](bugs/fork-joined-its-cluster-during-the-upgrade.md) | A fork joined its cluster during the upgrade, and a detected one kept serving |
 | [fork-merged-into-its-cluster](bugs/fork-merged-into-its-cluster.md) | A first gateway that had led alone after a rollback was merged into its cluster |
 | [former-gateway-in-the-evidence-specification](bugs/former-gateway-in-the-evidence-specification.md) | The second checker could not read a manifest with a former gateway |
+| [gauges-misled-during-incidents](bugs/gauges-misled-during-incidents.md) | Three gauges misled during an incident |
 | [halved-window-starved-a-group](bugs/halved-window-starved-a-group.md) | A group with over 512 KiB pending got no attempt |
 | [handovers-for-an-undecided-case](bugs/handovers-for-an-undecided-case.md) | An undecided case changed the leader every second |
 | [handovers-without-signers](bugs/handovers-without-signers.md) | Gateways passed the leadership around while no signer was reachable |
+| [history-export-missed-members](bugs/history-export-missed-members.md) | A history export missed members that were online |
 | [hold-of-a-second-cheater](bugs/hold-of-a-second-cheater.md) | A round's second cheater got a shorter hold |
 | [hook-child-processes](bugs/hook-child-processes.md) | A hook's children outlived it, and turned `allow` into a decline |
 | [hook-slots-of-one-group](bugs/hook-slots-of-one-group.md) | One group's hung hook took all hook processes |
@@ -293,6 +312,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [hung-name-resolution](bugs/hung-name-resolution.md) | One unanswered host name stopped the command line |
 | [id-token-times](bugs/id-token-times.md) | An expired ID token signed, and one slow clock failed valid ones |
 | [idle-connections-block-links](bugs/idle-connections-block-links.md) | Idle connections kept restarted members offline |
+| [idle-coordinator-on-a-low-disk](bugs/idle-coordinator-on-a-low-disk.md) | An idle coordinator stopped signing on low disks (K10) |
 | [ignored-withdrawal](bugs/ignored-withdrawal.md) | A running signer ignored a withdrawn approval |
 | [in-toto-subjects-exhaust-memory](bugs/in-toto-subjects-exhaust-memory.md) | One in-toto statement took 1 GB in every node that parsed it |
 | [init-beside-a-store](bugs/init-beside-a-store.md) | `gateway init` accepted a directory with a store |
@@ -306,6 +326,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [large-round-counters](bugs/large-round-counters.md) | A round counter that JSON tools change |
 | [last-write-of-a-sole-voter](bugs/last-write-of-a-sole-voter.md) | Damage to a sole voter's last write |
 | [late-bundle-was-not-returned](bugs/late-bundle-was-not-returned.md) | A bundle that arrived after a restored leader's listing was not returned |
+| [late-command-lost-or-changed-its-job](bugs/late-command-lost-or-changed-its-job.md) | A late command lacked its job, or returned it to a replaced rule |
 | [late-member-list-accused-the-registry](bugs/late-member-list-accused-the-registry.md) | The history check accused an honest registry, and proved another group's history |
 | [leader-with-an-earlier-edition](bugs/leader-with-an-earlier-edition.md) | A leader with an earlier edition stopped all signing |
 | [learner-issues-by-its-own-clock](bugs/learner-issues-by-its-own-clock.md) | A learner issued a token's lifetime by its own clock |
@@ -314,6 +335,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [link-before-its-edition](bugs/link-before-its-edition.md) | A coordinator ignored a signer that connected during a reload |
 | [link-identity-dropped-under-overload](bugs/link-identity-dropped-under-overload.md) | An overloaded replica dropped the identity of a new link |
 | [link-to-a-backup-hid-its-segments](bugs/link-to-a-backup-hid-its-segments.md) | A symbolic link to a backup hid its segments |
+| [list-overloaded-a-slow-uplink](bugs/list-overloaded-a-slow-uplink.md) | `sign --from` overloaded a slow uplink (K48) |
 | [local-disk-errors](bugs/local-disk-errors.md) | Local disk errors did not stop a gateway |
 | [local-fault-blocks-revocation](bugs/local-fault-blocks-revocation.md) | A signer's own files blocked the edition that revoked a stolen key |
 | [log-without-its-newest-segments](bugs/log-without-its-newest-segments.md) | A log without its newest segments looked intact |
@@ -329,11 +351,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [misleading-group-status](bugs/misleading-group-status.md) | `can_sign` and the coordinators' states were wrong |
 | [mistaken-addresses-stopped-the-cluster](bugs/mistaken-addresses-stopped-the-cluster.md) | An edition with mistaken addresses stopped the cluster |
 | [mistyped-serial-blocks-withdrawals](bugs/mistyped-serial-blocks-withdrawals.md) | A mistyped serial blocked every later withdrawal |
+| [needed-cheater-spoiled-nine-attempts](bugs/needed-cheater-spoiled-nine-attempts.md) | A cheater that thousands of groups needed spoiled up to nine attempts of a request |
 | [new-leader-delays-retention](bugs/new-leader-delays-retention.md) | A leader with a new disk delayed retention by a further period |
 | [no-handover-during-an-upgrade](bugs/no-handover-during-an-upgrade.md) | A partition during an upgrade from 0.1.0 stopped all signing |
 | [no-test-noticed-a-missing-audit-sync](bugs/no-test-noticed-a-missing-audit-sync.md) | No test noticed a missing sync of the audit log |
 | [node-forgot-its-incremental-editions](bugs/node-forgot-its-incremental-editions.md) | A node forgot its incremental editions (K19) |
 | [nonce-grace-cut-short](bugs/nonce-grace-cut-short.md) | A short nonce lifetime cut the grace period |
+| [object-store-responses-had-no-limit](bugs/object-store-responses-had-no-limit.md) | An object store's errors and listings were read without a limit |
 | [object-stores-as-deployed](bugs/object-stores-as-deployed.md) | Archiving failed with common settings of object stores |
 | [objection-timeout](bugs/objection-timeout.md) | A member was excluded for an equivocated round |
 | [old-incarnation-joins-restored-cluster](bugs/old-incarnation-joins-restored-cluster.md) | A running gateway of the old cluster joined the restored one |
@@ -341,6 +365,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [omitted-gateway-had-joined](bugs/omitted-gateway-had-joined.md) | A sweep omitted a gateway that had joined |
 | [one-bit-voided-a-backup-file](bugs/one-bit-voided-a-backup-file.md) | One flipped bit voided a whole backup |
 | [one-file-delayed-the-others](bugs/one-file-delayed-the-others.md) | Some files of a `sign` command delayed the others |
+| [one-stalled-line-stopped-a-list](bugs/one-stalled-line-stopped-a-list.md) | One stalled line stopped `sign --from -` (K49) |
 | [openpgp-rerun-did-not-reattach](bugs/openpgp-rerun-did-not-reattach.md) | An `openpgp` rerun signed a cancelled release |
 | [options-dropped-silently](bugs/options-dropped-silently.md) | `verify` and `sign` dropped an option silently |
 | [other-parties-openpgp-signatures](bugs/other-parties-openpgp-signatures.md) | A second OpenPGP signature failed `verify`, and a rerun deleted it |
@@ -351,6 +376,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [paused-gateway-confirms-a-stale-time](bugs/paused-gateway-confirms-a-stale-time.md) | A paused gateway backdated cancellations although all clocks were correct |
 | [payload-limit-not-undone](bugs/payload-limit-not-undone.md) | Publishing the old settings did not undo `max_payload_bytes` |
 | [payloads-readable-in-an-existing-directory](bugs/payloads-readable-in-an-existing-directory.md) | Payloads were readable by all users in an existing `data_dir` |
+| [pending-calls-used-all-http2-streams](bugs/pending-calls-used-all-http2-streams.md) | One group's pending calls delayed all other calls of a Rust client (K46) |
 | [pending-requests-pinned-the-value-log](bugs/pending-requests-pinned-the-value-log.md) | A few pending requests filled the disk |
 | [ping-behind-a-large-case](bugs/ping-behind-a-large-case.md) | A large case on slow links caused endless handovers |
 | [piped-input-signed-as-empty](bugs/piped-input-signed-as-empty.md) | `sign` signed the empty document in place of piped input |
@@ -367,6 +393,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [python-client-after-fork](bugs/python-client-after-fork.md) | A forked Python client returned another process's acknowledgement |
 | [python-close-corrupted-the-next-file](bugs/python-close-corrupted-the-next-file.md) | A closed Python client read from and wrote to other files |
 | [python-ignored-no-proxy-entries](bugs/python-ignored-no-proxy-entries.md) | The Python client ignored entries of `no_proxy` |
+| [python-iterator-waited-for-its-input-and-for-stalled-groups](bugs/python-iterator-waited-for-its-input-and-for-stalled-groups.md) | Python's `sign_in_order` waited for its input, and for stalled groups (K32, K21) |
 | [python-proxy-variables](bugs/python-proxy-variables.md) | Unrelated proxy variables broke the Python client |
 | [python-refused-a-mounted-key](bugs/python-refused-a-mounted-key.md) | The Python client refused a mounted requester key |
 | [python-rejects-an-intermediate-authority](bugs/python-rejects-an-intermediate-authority.md) | Python's `ca_file` trusted only self-signed certificates |
@@ -389,6 +416,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [repeated-rounds-filled-hook-slots](bugs/repeated-rounds-filled-hook-slots.md) | Repeated rounds of denied requests filled their group's hook processes |
 | [replaced-file-loses-owner](bugs/replaced-file-loses-owner.md) | `keys import` took `shares.json` from the signer's user |
 | [replaced-key-and-an-unlisted-leader](bugs/replaced-key-and-an-unlisted-leader.md) | A replaced key's request was authorized again only if its group accepted the leader |
+| [replaced-state-took-the-log-with-it](bugs/replaced-state-took-the-log-with-it.md) | A gateway that replaced its state could lose an acknowledged entry |
 | [replaced-voter-accepts-an-unreachable-edition](bugs/replaced-voter-accepts-an-unreachable-edition.md) | A replaced voter accepted an edition that no node could fetch |
 | [replaced-voter-followed-a-stolen-key](bugs/replaced-voter-followed-a-stolen-key.md) | A replaced voter kept a stolen key in the lead |
 | [replication-suspicions](bugs/replication-suspicions.md) | Suspicions about replication that remain as they are |
@@ -401,6 +429,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [restart-after-replaced-program](bugs/restart-after-replaced-program.md) | A node whose program was replaced could not execute itself again |
 | [restart-during-a-rekey](bugs/restart-during-a-rekey.md) | A restart during a re-key stopped three gateways |
 | [restart-synced-every-segment](bugs/restart-synced-every-segment.md) | A gateway's start synced every segment |
+| [restarted-coordinator-lacks-signers](bugs/restarted-coordinator-lacks-signers.md) | A restarted coordinator lacked signers for 8 s (K11) |
 | [restore-as-root](bugs/restore-as-root.md) | A restore by root left files that the gateway could not use |
 | [restore-changed-a-bundle](bugs/restore-changed-a-bundle.md) | A restore gave an exclusion another bundle |
 | [restore-committed-an-unpublished-build](bugs/restore-committed-an-unpublished-build.md) | A restore committed a build that was never published |
@@ -414,6 +443,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [restore-without-a-witness-admitted-a-stolen-key](bugs/restore-without-a-witness-admitted-a-stolen-key.md) | A restore that reached no witness made a stolen key a voter |
 | [restored-cluster-shared-its-objects](bugs/restored-cluster-shared-its-objects.md) | The original's retention deleted a restored cluster's objects |
 | [restored-process-reused-nonces](bugs/restored-process-reused-nonces.md) | A restored process checkpoint reused nonces |
+| [resumed-follower-was-briefly-ready](bugs/resumed-follower-was-briefly-ready.md) | A resumed follower was briefly ready without a leader |
 | [resumed-gateway-trusts-old-readings](bugs/resumed-gateway-trusts-old-readings.md) | A gateway that resumed from a suspension confirmed an early finish time |
 | [retention-and-wrong-clocks](bugs/retention-and-wrong-clocks.md) | One wrong clock deleted finished requests on all gateways |
 | [retention-drops-group-binding](bugs/retention-drops-group-binding.md) | Retention deleted the binding of a group that only 0.1.0 had used |
@@ -433,10 +463,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [rollback-after-the-raise-discarded-the-logs](bugs/rollback-after-the-raise-discarded-the-logs.md) | Going back to 0.3.0 after the raise discarded the logs |
 | [rollback-to-0-1-discarded-the-log](bugs/rollback-to-0-1-discarded-the-log.md) | Going back to 0.1.0 just after the raise discarded the log |
 | [rollback-with-memory-went-unnoticed](bugs/rollback-with-memory-went-unnoticed.md) | A rollback of the gateways with their memory went unnoticed |
+| [rolled-back-signer-looked-intact](bugs/rolled-back-signer-looked-intact.md) | A signer whose whole disk went back looked intact |
 | [rule-change-replaced-a-job-proof](bugs/rule-change-replaced-a-job-proof.md) | A change of a publisher's rule replaced a job's proof |
+| [saturated-signer-disk](bugs/saturated-signer-disk.md) | A saturated signer disk failed the fault check (K31) |
 | [scrub-dropped-the-run-of-a-closed-segment](bugs/scrub-dropped-the-run-of-a-closed-segment.md) | The scrub dropped the ids of closed segments |
 | [searches-gave-false-answers](bugs/searches-gave-false-answers.md) | Searches listed nothing, or everything, without an error |
 | [second-header-behind-large-cases](bugs/second-header-behind-large-cases.md) | A second header waited for the checks of large cases |
+| [second-restore-hid-a-rollback](bugs/second-restore-hid-a-rollback.md) | A second restore hid a signer's rollback, and returned records stayed lost |
 | [second-snapshot-after-a-transfer](bugs/second-snapshot-after-a-transfer.md) | A gateway that had just installed a snapshot downloaded another |
 | [segment-copy-looped-on-a-small-disk](bugs/segment-copy-looped-on-a-small-disk.md) | A gateway without room for a snapshot's segments downloaded the state forever |
 | [setup-lock-in-the-data-directory](bugs/setup-lock-in-the-data-directory.md) | Setup commands waited for a running signer |
@@ -447,6 +480,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [sighup-ends-self-restart](bugs/sighup-ends-self-restart.md) | A SIGHUP terminated a node that was restarting itself |
 | [sign-wrote-bundles-that-cosign-rejects](bugs/sign-wrote-bundles-that-cosign-rejects.md) | `sign` succeeded with a bundle that cosign rejects |
 | [signature-option-replaced-keys](bugs/signature-option-replaced-keys.md) | `sign --signature` replaced key files |
+| [signer-start-grows-with-history](bugs/signer-start-grows-with-history.md) | A signer's start grew with its history |
 | [sigterm-lost-in-self-restart](bugs/sigterm-lost-in-self-restart.md) | A SIGTERM was lost when a node restarted itself |
 | [silently-lost-http2-connection](bugs/silently-lost-http2-connection.md) | The Rust client kept a silently lost connection for 20 s |
 | [simulator-search-after-the-fixes](bugs/simulator-search-after-the-fixes.md) | Seven simulator seeds failed the stricter count of spoiled attempts |
@@ -468,6 +502,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [stalled-group-blocked-a-batch](bugs/stalled-group-blocked-a-batch.md) | A stalled group kept a batch from submitting another group's requests |
 | [stalled-groups-filled-coordinators](bugs/stalled-groups-filled-coordinators.md) | Stalled groups filled the coordinators |
 | [stalled-stream-closes-connection](bugs/stalled-stream-closes-connection.md) | One stalled HTTP/2 stream closed its whole connection |
+| [status-mixes-backfill-into-waits](bugs/status-mixes-backfill-into-waits.md) | The status showed a backfill's waits as the releases' |
 | [status-showed-uncommitted-voters](bugs/status-showed-uncommitted-voters.md) | The status showed a removal before it was durable |
 | [stolen-gateway-key-was-trusted](bugs/stolen-gateway-key-was-trusted.md) | A stolen gateway key was refused in only one direction |
 | [stolen-key-signed-before-its-edition](bugs/stolen-key-signed-before-its-edition.md) | A stolen key's request was signed after the gateways had revoked the key |
@@ -475,6 +510,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [store-error-reported-as-pending](bugs/store-error-reported-as-pending.md) | A wait reported a store error as `pending` |
 | [store-suspicions](bugs/store-suspicions.md) | Suspicions about the store that did not reproduce |
 | [stuck-groups-block-admission](bugs/stuck-groups-block-admission.md) | Stuck groups made healthy groups get 429 |
+| [suspicion-outlasted-a-valid-share](bugs/suspicion-outlasted-a-valid-share.md) | A suspect stayed omitted after its share had proven valid |
+| [syncs-that-outlast-the-lease](bugs/syncs-that-outlast-the-lease.md) | A member whose fsync took 5 s nearly stopped its groups (K9) |
 | [timeout-hid-an-untrusted-certificate](bugs/timeout-hid-an-untrusted-certificate.md) | A timeout hid an untrusted certificate |
 | [token-expiry-during-sign-exited-as-failed](bugs/token-expiry-during-sign-exited-as-failed.md) | A token that expired during `sign` gave exit status 1 |
 | [token-lease-outlasted-a-suspension](bugs/token-lease-outlasted-a-suspension.md) | A resumed gateway accepted a revoked token |
@@ -498,6 +535,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [uploads-stayed-on-a-hung-gateway](bugs/uploads-stayed-on-a-hung-gateway.md) | Uploads stayed on a hung gateway |
 | [uri-subject-passes-name-policy](bugs/uri-subject-passes-name-policy.md) | A subject name that reads as a URI passed `name_patterns` |
 | [valid-id-tokens-were-rejected](bugs/valid-id-tokens-were-rejected.md) | Valid ID tokens got 401 |
+| [verifications-grew-with-the-group](bugs/verifications-grew-with-the-group.md) | Share verifications could pass 10,000 a second in large groups |
 | [verify-rejected-valid-attestations](bugs/verify-rejected-valid-attestations.md) | `verify` rejected valid attestations |
 | [verify-skipped-an-altered-cleartext](bugs/verify-skipped-an-altered-cleartext.md) | `verify` skipped an altered cleartext signature |
 | [voter-missed-an-addition](bugs/voter-missed-an-addition.md) | A voter that missed an addition refused the added gateways |
