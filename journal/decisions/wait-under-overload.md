@@ -43,6 +43,6 @@ Only the chosen ones were built, and they were measured on a cluster only togeth
 ## Cost
 
 While many groups overload the cluster together, a light group's request waits up to twice as long as before, and is rejected far less often. One busy group changes nothing, since its credit runs out before its turns do.
-Releases still take equal turns, in an eighth of the window. With over 16,000 groups the slope has no room, because the groups' own shares fill the reserve (K36).
+Releases still take equal turns, in an eighth of the window. With over 16,000 groups the slope had no room, until [the groups' own shares were capped](admission-beside-stalled-groups.md).
 
 Tests: `backlog_under_overload_waits_at_most_twice_the_queue`, `old_backlogs_of_other_groups_leave_a_light_group_half_of_the_dispatches` and `overload_rejects_only_the_requests_of_groups_above_their_equal_rate`.

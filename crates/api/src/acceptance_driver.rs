@@ -193,7 +193,7 @@ impl AcceptanceDriver {
             _backfill_permit: call.backfill_permit.clone(),
         };
         let mut acceptor = self.lock_acceptor();
-        acceptor.set_cluster_view(self.state.get_cluster_view());
+        acceptor.set_cluster_view(self.state.get_cluster_view(), self.state.get_manifest());
         acceptor.handle_submission(
             sender,
             call.call_size,
@@ -353,7 +353,7 @@ impl AcceptanceDriver {
             now += MAX_ADMISSION_WAIT;
         }
         self.update_acceptor(|acceptor| {
-            acceptor.set_cluster_view(self.state.get_cluster_view());
+            acceptor.set_cluster_view(self.state.get_cluster_view(), self.state.get_manifest());
             acceptor.handle_timeout(now)
         });
     }

@@ -60,6 +60,15 @@ impl LoadTable {
         )
     }
 
+    pub fn get_total(&self) -> PriorityLoads {
+        self.total
+    }
+
+    /// Includes the groups whose requests have all been removed.
+    pub fn iter_groups(&self) -> impl ExactSizeIterator<Item = (&Name, &PriorityLoads)> {
+        self.groups.iter()
+    }
+
     fn update_loads(
         &mut self,
         group: &Name,

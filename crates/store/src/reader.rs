@@ -9,8 +9,8 @@ use frostproof_protocol::{Evidence, Hash, MemberMask, Name, RequestId};
 use tokio::sync::watch;
 
 use crate::{
-    BanRecord, CaseAnswers, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, PendingLoad,
-    PriorityLoads, Subscription, Totals, backend::Backend, keys::Table,
+    BanRecord, CaseAnswers, CaseKey, CaseRecord, ExclusionRecord, GroupBinding, LoadTable,
+    PendingLoad, PriorityLoads, Subscription, Totals, backend::Backend, keys::Table,
     recent_requests::RecentRequests, repair_wait::Repairs, segments::ArchiveAccess,
     working_set::WorkingSet,
 };
@@ -58,6 +58,11 @@ impl StoreReader {
     /// Returns the load of all groups together, and that of `group`.
     pub fn get_pending_loads(&self, group: &Name) -> (PriorityLoads, PriorityLoads) {
         self.lock().loads.get_loads(group)
+    }
+
+    /// Calls `read` under the store's lock.
+    pub fn read_pending_loads<T>(&self, read: impl FnOnce(&LoadTable) -> T) -> T {
+        read(&self.lock().loads)
     }
 
     pub fn get_total_pending_load(&self) -> PendingLoad {

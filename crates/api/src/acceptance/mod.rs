@@ -13,6 +13,7 @@ mod calls;
 mod load_tracker;
 mod look_up;
 mod proposal;
+mod stalled_loads;
 mod submission;
 #[cfg(test)]
 mod tests;
@@ -21,7 +22,7 @@ mod window;
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use frostproof_protocol::{Group, Priority, RequestId};
+use frostproof_protocol::{Group, Manifest, Priority, RequestId};
 use frostproof_replication::Committed;
 use frostproof_store::{ClusterView, Outcome, RequestHeader, RequestOrigin, Response, StoreReader};
 
@@ -99,8 +100,8 @@ impl<Call> Acceptor<Call> {
         }
     }
 
-    pub fn set_cluster_view(&mut self, view: Arc<ClusterView>) {
-        self.loads.set_cluster_view(view);
+    pub fn set_cluster_view(&mut self, view: Arc<ClusterView>, manifest: Arc<Manifest>) {
+        self.loads.set_cluster_view(view, manifest);
     }
 
     /// Backfill that exceeds a limit waits for admission until `admission_deadline`.
@@ -152,7 +153,7 @@ impl<Call> Acceptor<Call> {
                     self.backfill_queue.push_request(queued, admission_deadline);
                     has_backfill = true;
                 }
-                Ok(request) => match self.loads.admit_request(&request) {
+                Ok(request) => match self.loads.admit_request(&request, false) {
                     Ok(()) => self.queue_proposal(waiting, request, call_size),
                     Err(overload) => {
                         self.reject_request(waiting, has_idempotency_key, overload.into())
@@ -279,10 +280,11 @@ impl<Call> Acceptor<Call> {
             repetitions.push(queued.waiting);
             return None;
         }
-        match self.loads.admit_request(&queued.request) {
+        // The requests of a group that cannot sign would hold the memory of other groups' backfill.
+        let may_wait = may_wait && !self.loads.is_group_stalled(&queued.request);
+        match self.loads.admit_request(&queued.request, may_wait) {
             Ok(()) => self.queue_proposal(queued.waiting, queued.request, CallSize::Large),
-            // The requests of a group that cannot sign would hold the memory of other groups' backfill.
-            Err(overload) if may_wait && !self.loads.is_group_stalled(&queued.request) => {
+            Err(overload) if may_wait => {
                 return Some(BlockedRequest {
                     queued,
                     is_specific_to_group: overload.is_specific_to_group,

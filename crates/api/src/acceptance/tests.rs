@@ -19,7 +19,7 @@ const ADMISSION_DEADLINE: Duration = Duration::from_secs(2);
 struct Harness {
     acceptor: Acceptor<usize>,
     store: Store<MemoryBackend>,
-    manifest: Manifest,
+    manifest: Arc<Manifest>,
     authorizer: Authorizer,
     command_count: u64,
     proposals: VecDeque<AuthorizedProposal>,
@@ -58,7 +58,7 @@ impl Harness {
         let mut harness = Self {
             acceptor: Acceptor::new(limits, store.get_reader()),
             store,
-            manifest: Manifest::new(document).unwrap(),
+            manifest: Arc::new(Manifest::new(document).unwrap()),
             authorizer: Authorizer::new(&node_key),
             command_count: 0,
             proposals: VecDeque::new(),
@@ -206,6 +206,25 @@ impl Harness {
                 result,
             },
         }]);
+    }
+
+    /// Reports that no member of these groups answers.
+    fn report_stalled_groups(&mut self, group_indexes: &[usize]) {
+        let outage = Outage {
+            state: OutageKind::Silent,
+            reason: None,
+            since_unix_ms: 0,
+        };
+        let stalled_groups = group_indexes.iter().map(|index| {
+            let group = self.manifest.get_group(&format!("group-{index}")).unwrap();
+            let outages = (group.member_names.iter()).map(|name| (name.clone(), outage.clone()));
+            (group.get_id().clone(), outages.collect())
+        });
+        let view = ClusterView {
+            stalled_groups: stalled_groups.collect(),
+            ..ClusterView::default()
+        };
+        (self.acceptor).set_cluster_view(Arc::new(view), self.manifest.clone());
     }
 
     fn list_unanswered_calls(&self) -> Vec<usize> {
@@ -506,30 +525,78 @@ fn long_release_keeps_a_short_queue_in_the_log() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: applied backfill counts twice")]
-fn known_issue_k37_backfill_of_a_stalled_group_counts_twice_until_its_proposal_ends() {
+fn backfill_of_a_stalled_group_counts_once_before_its_proposal_ends() {
     let mut harness = create_backfill_harness(2);
-    let outage = Outage {
-        state: OutageKind::Offline,
-        reason: None,
-        since_unix_ms: 0,
-    };
-    let signers = harness.manifest.get_document().signers.iter();
-    harness.acceptor.set_cluster_view(Arc::new(ClusterView {
-        offline_signers: (signers.map(|signer| (signer.name.clone(), outage.clone()))).collect(),
-        ..ClusterView::default()
-    }));
+    harness.report_stalled_groups(&[0]);
+    harness.submit_request(CallSize::Small, 0, "a", 1);
+    harness.apply_commands(harness.proposals[0].create_commands().collect());
+    for key in ["b", "c"] {
+        harness.submit_request(CallSize::Small, 0, key, 1);
+    }
+    harness.run_until_idle();
+    assert_eq!(
+        harness.summarize_answers(),
+        [Ok(false), Ok(false), Err(429)]
+    );
+}
+
+#[test]
+fn backfill_counts_once_at_its_deadline() {
+    let mut harness = create_backfill_harness(2);
     harness.submit_request(CallSize::Small, 0, "a", 1);
     harness.apply_commands(harness.proposals[0].create_commands().collect());
     harness.submit_request(CallSize::Small, 0, "b", 1);
-    harness.run_until_idle();
-    let answers = harness.summarize_answers();
-    assert_eq!(answers[0], Ok(false));
-    assert_ne!(
-        answers[1],
-        Err(429),
-        "known issue: applied backfill counts twice"
+    harness.fire_timer(ADMISSION_DEADLINE);
+    assert_eq!(harness.summarize_answers(), [Ok(false); 2]);
+}
+
+#[test]
+fn load_of_groups_does_not_count_for_others_while_they_are_reported_as_stalled() {
+    let mut harness = Harness::new(AdmissionLimits {
+        max_pending_requests: 100,
+        max_pending_requests_per_group: 40,
+        ..AdmissionLimits::default()
+    });
+    let count_admitted = |harness: &mut Harness, group_index, request_count| {
+        let start = harness.answers.len();
+        for key in start..start + request_count {
+            harness.submit_request(CallSize::Large, group_index, key, 1);
+        }
+        harness.run_until_idle();
+        let answers = harness.summarize_answers();
+        answers[start..]
+            .iter()
+            .filter(|answer| answer.is_ok())
+            .count()
+    };
+    harness.report_stalled_groups(&[]);
+    assert_eq!(
+        [0, 1, 2].map(|index| count_admitted(&mut harness, index, 40)),
+        [40, 10, 3]
     );
+    harness.report_stalled_groups(&[0, 1]);
+    assert_eq!(count_admitted(&mut harness, 1, 1), 0);
+    assert_eq!(count_admitted(&mut harness, 2, 37), 37);
+    // The sum follows the stalled groups' load, without a new report.
+    (0..40).for_each(|call| harness.finish_request(call));
+    assert_eq!(count_admitted(&mut harness, 3, 40), 10);
+    harness.report_stalled_groups(&[0, 1, 2]);
+    assert_eq!(count_admitted(&mut harness, 3, 10), 10);
+    harness.report_stalled_groups(&[]);
+    assert_eq!(count_admitted(&mut harness, 3, 1), 0);
+}
+
+#[test]
+fn uncommitted_load_of_a_stalled_group_does_not_count_for_others() {
+    let mut harness = Harness::new(AdmissionLimits {
+        max_pending_requests: 100,
+        max_pending_requests_per_group: 50,
+        ..AdmissionLimits::default()
+    });
+    harness.report_stalled_groups(&[0]);
+    (0..100).for_each(|key| harness.submit_request(CallSize::Large, key / 50, key, 1));
+    harness.run_until_idle();
+    assert_eq!(harness.summarize_answers(), [Ok(false); 100]);
 }
 
 #[test]
