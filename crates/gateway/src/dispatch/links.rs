@@ -253,6 +253,7 @@ impl Dispatcher {
     /// alarm costs only the repeated work.
     fn fail_over_requests(&mut self, context: &Context, index: CoordinatorIndex, health: Health) {
         self.queues.record_new_credit();
+        self.timers.set(Timer::PermitReview, context.now.monotonic);
         let requests = (self.coordinators[index].request_ids.iter())
             .map(|id| &self.requests[id])
             .filter(|pending| health == Health::Failed || pending.class != TrafficClass::Backfill)

@@ -86,6 +86,8 @@ enum Timer {
     Probe(GroupIndex),
     Expiry(GroupIndex),
     ShadowRequest(CoordinatorIndex),
+    /// Fires at once after a coordinator's failure.
+    PermitReview,
     BackfillPacing,
     /// A new leader dispatches nothing of the class until this fires, or all coordinators have sent `Retained`.
     Adoption(TrafficClass),
@@ -222,6 +224,7 @@ impl Dispatcher {
                 Timer::Probe(group_index) => self.start_probe(context, group_index),
                 Timer::Expiry(group_index) => self.refuse_expired_requests(context, group_index),
                 Timer::ShadowRequest(index) => self.expire_shadow_request(context, index),
+                Timer::PermitReview => self.review_permits(context),
                 Timer::Adoption(_) | Timer::BackfillPacing => {}
             }
         }

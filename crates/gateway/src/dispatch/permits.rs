@@ -91,6 +91,10 @@ impl Claim {
         }
     }
 
+    fn is_waiting(&self) -> bool {
+        !self.candidate_mask.is_empty()
+    }
+
     fn is_expired(&self, now: Duration) -> bool {
         matches!(self.state, ClaimState::Recalled(time) | ClaimState::Lost(time) if now >= time + FULL_TIMEOUT)
     }
@@ -114,7 +118,7 @@ impl Ledger {
         let now = context.now.monotonic;
         let recent_mask = context.suspects.compute_recent_mask(now, group);
         let convicted_mask = recent_mask | context.suspects.get_accused_mask(group);
-        let mut counts = AttemptCounts::default();
+        let (mut counts, mut failed_counts) = (AttemptCounts::default(), AttemptCounts::default());
         let mut awaited_mask = match coordinators.get_handover_duration(now) {
             _ if !self.is_inherited => MemberMask::EMPTY,
             Some(duration) if duration < MAX_SILENCE_TIMEOUT => !MemberMask::EMPTY,
@@ -126,19 +130,24 @@ impl Ledger {
                 continue;
             }
             counts.add_counts(&claim.counts, convicted_mask, MAX_SPOILED_ATTEMPT_COUNT);
-            // A failover waits for no coordinator that has failed, so that counts as one attempt.
-            let max_count = match claim.state {
-                _ if claim.is_expired(now) => 0,
-                ClaimState::Lost(_) => 1,
-                _ if coordinators.is_working(index) => MAX_SPOILED_ATTEMPT_COUNT,
-                _ => 1,
-            };
-            counts.add_counts(&claim.counts, !convicted_mask, max_count);
+            match claim.state {
+                _ if claim.is_expired(now) => {}
+                // Its handover on a new link has named no attempt of the request.
+                ClaimState::Lost(_) if coordinators[index].has_finished_handover() => {}
+                ClaimState::Reported | ClaimState::Permitted | ClaimState::Recalled(_)
+                    if coordinators.is_working(index) =>
+                {
+                    counts.add_counts(&claim.counts, !convicted_mask, MAX_SPOILED_ATTEMPT_COUNT)
+                }
+                _ => failed_counts.add_counts(&claim.counts, !convicted_mask, 1),
+            }
             // The proof of that attempt probably waits behind others, and one more would add to them.
             if !matches!(claim.state, ClaimState::Lost(_)) {
                 awaited_mask |= claim.counts.get_mask(1) & recent_mask;
             }
         }
+        // A failover waits for no coordinator that has failed, so any number of them leave one attempt.
+        counts.add_counts(&failed_counts, !convicted_mask, MAX_LOCAL_ATTEMPT_COUNT);
         let own_counts = (self.claims.get(&own_index))
             .filter(|claim| claim.state == ClaimState::Reported)
             .map_or_else(AttemptCounts::default, |claim| claim.counts);
@@ -321,9 +330,16 @@ impl Dispatcher {
         if self.coordinators.get_handover_duration(now).is_none()
             && now < self.coordinators.term_started_at + FULL_TIMEOUT
         {
-            for id in BTreeSet::from_iter(self.permits.ledgers.keys().copied()) {
-                self.answer_waiting_coordinators(context, id, None);
-            }
+            self.review_permits(context);
+        }
+    }
+
+    /// Call it when claims may count for less, although no report has arrived.
+    pub(super) fn review_permits(&mut self, context: &mut Context) {
+        let ledgers = (self.permits.ledgers.iter())
+            .filter(|(_, ledger)| (ledger.claims.values()).any(Claim::is_waiting));
+        for id in BTreeSet::from_iter(ledgers.map(|(id, _)| *id)) {
+            self.answer_waiting_coordinators(context, id, None);
         }
     }
 
@@ -384,8 +400,8 @@ impl Dispatcher {
         let Some(group) = self.groups[self.requests[&id].group_index].entry.clone() else {
             return;
         };
-        let waiting = (self.permits.ledgers[&id].claims.iter())
-            .filter(|(_, claim)| !claim.candidate_mask.is_empty());
+        let waiting =
+            (self.permits.ledgers[&id].claims.iter()).filter(|(_, claim)| claim.is_waiting());
         let mut indexes = Vec::from_iter(waiting.map(|(index, _)| *index));
         // One that returns a permit and asks again goes last.
         indexes.sort_by_key(|index| Some(*index) == sender_index);

@@ -1,25 +1,27 @@
 //! P4: the leader's count of the attempts that each member of a request may have spoiled.
 
+use std::sync::Arc;
+
 use frostproof_gateway::Output;
 use frostproof_protocol::{
-    MemberMask, PublicKey, RequestId,
+    Manifest, MemberMask, PublicKey, RequestId,
     wire::{AttemptCounts, AttemptReport, CoordinatorToGateway, GatewayToCoordinator},
 };
 
 use crate::{
     blame::{create_round, submit_transcript},
-    harness::{Harness, NO_DEADLINE},
+    harness::{Harness, NO_DEADLINE, get_node_key},
 };
 
 const ALL_MEMBERS: MemberMask = MemberMask::from_bits(0x7fff);
 const FIRST_SET: MemberMask = MemberMask::from_bits(0x3ff);
 const FIRST_MEMBER: MemberMask = MemberMask::from_bits(1);
 
-/// One request, with the coordinator of its first dispatch and the other one.
+/// One request, with the coordinators in the order of its dispatches.
 struct Scenario {
     harness: Harness,
     request_id: RequestId,
-    coordinators: [PublicKey; 2],
+    coordinators: Vec<PublicKey>,
 }
 
 impl Scenario {
@@ -30,7 +32,7 @@ impl Scenario {
         }
         harness.advance_clock(100);
         let request_id = harness.submit_request("group-0", "a", NO_DEADLINE);
-        let mut coordinators = harness.coordinators;
+        let mut coordinators = harness.coordinators.to_vec();
         coordinators.sort_by_key(|key| *key != harness.dispatches[0].0);
         Self {
             harness,
@@ -43,6 +45,36 @@ impl Scenario {
         while self.harness.dispatches.len() < 2 {
             self.harness.advance_clock(1);
         }
+    }
+
+    /// Connects a further coordinator, which sends no heartbeats by itself.
+    fn add_coordinator(&mut self) {
+        let (harness, name) = (
+            &mut self.harness,
+            format!("coordinator-{}", self.coordinators.len()),
+        );
+        let mut document = harness.manifest.get_document().clone();
+        let mut entry = document.coordinators[0].clone();
+        (entry.key, entry.name) = (get_node_key(&name), name.parse().unwrap());
+        entry.address = format!("127.0.0.1:{}", 7100 + self.coordinators.len());
+        self.coordinators.push(entry.key);
+        document.coordinators.push(entry);
+        harness.manifest = Arc::new(Manifest::new(document).unwrap());
+        harness.gateway.handle_manifest(harness.manifest.clone());
+        self.connect_coordinator(self.coordinators.len() - 1);
+    }
+
+    fn connect_coordinator(&mut self, index: usize) {
+        let (harness, key) = (&mut self.harness, self.coordinators[index]);
+        harness.gateway.handle_connect(harness.get_now(), key);
+        harness.send_heartbeat(key, 15);
+        finish_handover(harness, key);
+    }
+
+    fn disconnect_coordinator(&mut self, index: usize) {
+        let (harness, key) = (&mut self.harness, self.coordinators[index]);
+        harness.gateway.handle_disconnect(harness.get_now(), key);
+        harness.process_outputs();
     }
 
     fn announce_third_attempt(&mut self, member_mask: MemberMask) {
@@ -135,6 +167,48 @@ fn failover_waits_for_no_claim_of_the_failed_coordinator() {
         }
         scenario.wait_for_second_dispatch();
         assert_eq!(scenario.take_permitted_mask(1), ALL_MEMBERS);
+    }
+}
+
+#[test]
+fn any_number_of_lost_coordinators_leave_one_attempt() {
+    let mut scenario = Scenario::new();
+    scenario.disconnect_coordinator(0);
+    for index in 2..6 {
+        scenario.disconnect_coordinator(index - 1);
+        scenario.add_coordinator();
+        assert_eq!(scenario.harness.dispatches.len(), index + 1);
+        assert_eq!(scenario.take_permitted_mask(index), ALL_MEMBERS);
+    }
+    scenario.send_report(5, &[FIRST_MEMBER], FIRST_SET);
+    assert_eq!(scenario.take_permitted_mask(5), MemberMask::EMPTY);
+}
+
+#[test]
+fn lost_claim_ends_with_the_handover_of_its_restarted_coordinator() {
+    let mut scenario = Scenario::new();
+    (0..2).for_each(|index| scenario.disconnect_coordinator(index));
+    scenario.add_coordinator();
+    assert_eq!(scenario.take_permitted_mask(2), ALL_MEMBERS);
+    scenario.connect_coordinator(0);
+    scenario.send_report(2, &[FIRST_MEMBER], FIRST_SET);
+    assert_eq!(scenario.take_permitted_mask(2), FIRST_SET);
+}
+
+#[test]
+fn waiting_coordinator_gets_its_permit_when_the_claimant_fails() {
+    for is_link_closed in [false, true] {
+        let mut scenario = Scenario::new();
+        scenario.announce_third_attempt(ALL_MEMBERS);
+        scenario.wait_for_second_dispatch();
+        scenario.send_report(1, &[], FIRST_SET);
+        assert_eq!(scenario.take_permitted_mask(1), MemberMask::EMPTY);
+        scenario.harness.paused_coordinator = Some(scenario.coordinators[0]);
+        match is_link_closed {
+            true => scenario.disconnect_coordinator(0),
+            false => scenario.harness.advance_clock(400),
+        }
+        assert_eq!(scenario.take_permitted_mask(1), FIRST_SET);
     }
 }
 

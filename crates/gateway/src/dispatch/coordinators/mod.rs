@@ -415,6 +415,10 @@ impl CoordinatorState {
         !self.may_report_retained && !self.obeys_permits
     }
 
+    pub(super) fn has_finished_handover(&self) -> bool {
+        self.is_connected && !self.may_report_retained
+    }
+
     pub(super) fn has_ignored_dispatch(&self) -> bool {
         self.last_ignored_at > self.last_answer_at
     }
