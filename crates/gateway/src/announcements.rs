@@ -32,7 +32,9 @@ pub(crate) struct Announcements {
     next_announcement_at: Duration,
     bans: Vec<BanRecord>,
     exclusions: Vec<ExclusionRecord>,
-    /// The exclusions of each signer's groups, as indexes into `exclusions`.
+    /// The index in `exclusions` of each evidence id.
+    exclusion_indexes: HashMap<Hash, usize>,
+    /// The exclusions of each signer's groups, as ascending indexes into `exclusions`.
     exclusions_by_signer: HashMap<PublicKey, Vec<usize>>,
     remaining_fetch_counts: HashMap<PublicKey, usize>,
 }
@@ -54,9 +56,7 @@ impl Announcements {
         self.next_announcement_at = context.now.monotonic + Duration::from_millis(1);
         for _ in 0..ANNOUNCEMENTS_PER_MILLISECOND {
             if let Some(&key) = self.unannounced_signers.first() {
-                context
-                    .outputs
-                    .push_back(self.announce_to_signer(key, term));
+                context.outputs.extend(self.announce_to_signer(key, term));
             } else if let Some((key, document)) = self.unsent_bans.pop_front()
                 && context.connected_signers.contains(&key)
             {
@@ -65,15 +65,15 @@ impl Announcements {
         }
     }
 
-    /// Returns an announcement that must precede `output`, so that its answer comes to this leader.
-    pub(crate) fn announce_before(&mut self, output: &Output, term: u64) -> Option<Output> {
-        let Output::SendDocument(keys, Document::Case(_)) = output else {
-            return None;
-        };
-        let key = keys
-            .iter()
-            .find(|key| self.unannounced_signers.contains(key))?;
-        Some(self.announce_to_signer(*key, term))
+    /// Inserts an announcement that must precede the first of `outputs`, so that its answer comes to this leader.
+    pub(crate) fn announce_before(&mut self, outputs: &mut VecDeque<Output>, term: u64) {
+        if let Some(Output::SendDocument(keys, Document::Case(_))) = outputs.front()
+            && let Some(&key) = (keys.iter()).find(|key| self.unannounced_signers.contains(key))
+        {
+            for output in self.announce_to_signer(key, term).rev() {
+                outputs.push_front(output);
+            }
+        }
     }
 
     pub(crate) fn add_exclusion(&mut self, context: &mut Context, record: ExclusionRecord) {
@@ -93,6 +93,7 @@ impl Announcements {
             self.exclusions.len(),
             &record,
         );
+        (self.exclusion_indexes).insert(record.evidence_id, self.exclusions.len());
         self.exclusions.push(record);
     }
 
@@ -130,7 +131,11 @@ impl Announcements {
         }
     }
 
-    pub(crate) fn announce_to_signer(&mut self, key: PublicKey, term: u64) -> Output {
+    pub(crate) fn announce_to_signer(
+        &mut self,
+        key: PublicKey,
+        term: u64,
+    ) -> impl DoubleEndedIterator<Item = Output> + use<> {
         self.unannounced_signers.remove(&key);
         let exclusion_ids = self.iter_exclusions(&key).map(|record| record.evidence_id);
         let evidence_ids = Vec::from_iter(
@@ -141,7 +146,15 @@ impl Announcements {
         );
         self.remaining_fetch_counts
             .insert(key, evidence_ids.len() * FETCHES_PER_BUNDLE);
-        Output::SendToSigner(key, GatewayToSigner::Leader { term, evidence_ids })
+        let messages = GatewayToSigner::create_announcement(term, evidence_ids);
+        if messages.len() > 1 {
+            tracing::info!(
+                signer = %key,
+                part_count = messages.len(),
+                "listing exclusions in parts, which a signer or forwarding gateway of 0.4.0 or earlier does not receive"
+            );
+        }
+        (messages.into_iter()).map(move |message| Output::SendToSigner(key, message))
     }
 
     /// A signer that has used up its fetches is disconnected, and gets new ones with its next link.
@@ -165,9 +178,12 @@ impl Announcements {
             };
             *remaining_count -= 1;
             // A bundle contains the message, which only the group's members may read.
-            let exclusion = self
-                .iter_exclusions(&signer)
-                .find(|record| record.evidence_id == *evidence_id);
+            let exclusion = (self.exclusion_indexes.get(evidence_id))
+                .filter(|index| {
+                    (self.exclusions_by_signer.get(&signer))
+                        .is_some_and(|indexes| indexes.binary_search(index).is_ok())
+                })
+                .map(|index| &self.exclusions[*index]);
             let ban = self
                 .bans
                 .iter()

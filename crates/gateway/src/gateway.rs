@@ -244,7 +244,7 @@ impl Gateway {
             Some(Role::Signer) => {
                 context.connected_signers.insert(peer);
                 if let Some(term) = self.term {
-                    (context.outputs).push_back(self.announcements.announce_to_signer(peer, term));
+                    (context.outputs).extend(self.announcements.announce_to_signer(peer, term));
                     self.blame.send_cases_to_signer(context, peer);
                 }
             }
@@ -506,11 +506,8 @@ impl Gateway {
         if self.context.outputs.is_empty() {
             self.dispatcher.dispatch_requests(&mut self.context);
         }
-        (self
-            .announcements
-            .announce_before(self.context.outputs.front()?, term))
-        .or_else(|| self.context.outputs.pop_front())
-        .map(|output| self.routes.route_output(output))
+        (self.announcements).announce_before(&mut self.context.outputs, term);
+        (self.context.outputs.pop_front()).map(|output| self.routes.route_output(output))
     }
 
     pub fn poll_verification(&mut self) -> Option<Verification> {

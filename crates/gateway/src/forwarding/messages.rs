@@ -49,7 +49,11 @@ pub enum FollowerToLeader {
 
 impl WireMessage for LeaderToFollower {
     fn needs_version_5(&self) -> bool {
-        matches!(self, Self::ToCoordinator(_, message) if message.needs_version_5())
+        match self {
+            Self::ToCoordinator(_, message) => message.needs_version_5(),
+            Self::ToSigner(_, message) => message.needs_version_5(),
+            _ => false,
+        }
     }
 
     fn get_payload_owner(&self) -> Option<Hash> {

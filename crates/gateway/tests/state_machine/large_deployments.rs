@@ -8,8 +8,7 @@ use crate::harness::{Harness, NO_DEADLINE};
 
 /// All records name one group, which spares the test 90,000 others.
 #[test]
-#[should_panic(expected = "known issue: the announcement of a term exceeds a frame")]
-fn known_issue_k44_announcement_with_264200_exclusions_exceeds_a_frame() {
+fn announcement_with_264200_exclusions_is_complete_and_fits_in_frames() {
     let mut harness = Harness::new();
     harness.start_standby();
     let group = harness.manifest.get_group("group-1").unwrap().clone();
@@ -33,10 +32,24 @@ fn known_issue_k44_announcement_with_264200_exclusions_exceeds_a_frame() {
         Output::SendToSigner(_, message) => Some(encode_message(message).len()),
         _ => None,
     });
-    assert!(
-        sizes.max().unwrap() <= MAX_FRAME_BYTES,
-        "known issue: the announcement of a term exceeds a frame"
-    );
+    assert!(sizes.max().unwrap() <= MAX_FRAME_BYTES);
+    let member_key = group.descriptor.members[1].operator_key;
+    harness.advance_clock(10);
+    let mut listed_ids = Vec::new();
+    for output in &harness.outputs {
+        if let Output::SendToSigner(key, message @ GatewayToSigner::LeaderPart(part)) = output
+            && *key == member_key
+        {
+            assert!(message.needs_version_5());
+            assert_eq!(
+                (part.start_index, part.total_count),
+                (listed_ids.len() as u64, 264_200)
+            );
+            listed_ids.extend_from_slice(&part.evidence_ids);
+        }
+    }
+    let expected_ids = (0..264_200u32).map(|index| Hash::digest(&index.to_le_bytes()));
+    assert!(listed_ids.into_iter().eq(expected_ids));
 }
 
 /// That step scans all pending requests once for each group.

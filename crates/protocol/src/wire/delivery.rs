@@ -160,6 +160,10 @@ impl WireMessage for CoordinatorToGateway {
 }
 
 impl WireMessage for GatewayToSigner {
+    fn needs_version_5(&self) -> bool {
+        matches!(self, Self::LeaderPart(_))
+    }
+
     fn convert_to_version_3(&self) -> Option<Vec<Self>> {
         matches!(self, Self::JobToken(_)).then(Vec::new)
     }

@@ -27,6 +27,13 @@ pub const OBJECTION_TIMEOUT: Duration = Duration::from_secs(4);
 /// The most ids in one [`SignerToGateway::FetchEvidence`].
 pub const MAX_EVIDENCE_FETCH_COUNT: usize = 4;
 
+/// The most ids in one [`GatewayToSigner::Leader`]. It leaves 256 bytes of a frame for the other fields,
+/// and for those that forwarding adds.
+pub const MAX_LEADER_ID_COUNT: usize = (super::MAX_FRAME_BYTES - 256) / size_of::<Hash>();
+
+/// A [`LeaderPart`] has 1 MiB of ids.
+const PART_ID_COUNT: usize = 1 << 15;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum GatewayToSigner {
     /// Starts a term or a link, and lists all bans and the exclusions of the signer's groups. The
@@ -47,6 +54,41 @@ pub enum GatewayToSigner {
     },
     /// Precedes the dispatch of a job's first request in a group, and answers `FetchJobToken`.
     JobToken(Arc<JobToken>),
+    /// Consecutive parts replace a `Leader` with over `MAX_LEADER_ID_COUNT` ids. Since link version 5.
+    LeaderPart(LeaderPart),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LeaderPart {
+    pub term: u64,
+    /// The index of its first id in the whole list.
+    pub start_index: u64,
+    /// The length of the whole list.
+    pub total_count: u64,
+    pub evidence_ids: Vec<Hash>,
+}
+
+impl GatewayToSigner {
+    /// Returns a `Leader`, or its parts if it would exceed a frame. A signer of 0.4.0 gets no part, since
+    /// with an incomplete list it would sign beside excluded members.
+    pub fn create_announcement(term: u64, evidence_ids: Vec<Hash>) -> Vec<Self> {
+        if evidence_ids.len() <= MAX_LEADER_ID_COUNT {
+            return vec![Self::Leader { term, evidence_ids }];
+        }
+        let create_part = |(index, ids): (usize, &[Hash])| {
+            Self::LeaderPart(LeaderPart {
+                term,
+                start_index: (index * PART_ID_COUNT) as u64,
+                total_count: evidence_ids.len() as u64,
+                evidence_ids: ids.to_vec(),
+            })
+        };
+        (evidence_ids
+            .chunks(PART_ID_COUNT)
+            .enumerate()
+            .map(create_part))
+        .collect()
+    }
 }
 
 /// A CI job's ID token, which is bound to `job_key`. The signer verifies all three fields.

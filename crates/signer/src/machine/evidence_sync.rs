@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
-use frostproof_protocol::{Hash, wire::MAX_EVIDENCE_FETCH_COUNT};
+use frostproof_protocol::{
+    Hash,
+    wire::{LeaderPart, MAX_EVIDENCE_FETCH_COUNT},
+};
 
 /// Keeps the link busy across a round trip.
 const MAX_REQUESTED_COUNT: usize = 4 * MAX_EVIDENCE_FETCH_COUNT;
@@ -15,6 +18,40 @@ const RETRY_DELAYS: [Duration; 4] = [
     Duration::from_secs(600),
     Duration::from_secs(3600),
 ];
+
+/// The consecutive parts of one announcement that have arrived, from its first on.
+pub(super) struct PartialListing(LeaderPart);
+
+impl PartialListing {
+    /// Returns `None` if `part` neither starts a list nor continues `previous`.
+    pub fn join_part(previous: Option<Self>, part: LeaderPart) -> Option<Self> {
+        let joined = match part.start_index {
+            0 => part,
+            start_index => {
+                let mut joined = previous?.0;
+                let expected = (
+                    joined.term,
+                    joined.total_count,
+                    joined.evidence_ids.len() as u64,
+                );
+                if (part.term, part.total_count, start_index) != expected {
+                    return None;
+                }
+                joined.evidence_ids.extend(part.evidence_ids);
+                joined
+            }
+        };
+        (joined.evidence_ids.len() as u64 <= joined.total_count).then_some(Self(joined))
+    }
+
+    /// Returns the whole list, or `self` if parts are missing.
+    pub fn try_into_ids(self) -> Result<Vec<Hash>, Self> {
+        match self.0.evidence_ids.len() as u64 == self.0.total_count {
+            true => Ok(self.0.evidence_ids),
+            false => Err(self),
+        }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct EvidenceSync {

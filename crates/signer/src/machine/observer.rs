@@ -7,13 +7,15 @@ use frostproof_evidence::{
     verify_equivocation,
 };
 use frostproof_protocol::{
-    Accusation, Case, EquivocationProof, Evidence, ExclusionBundle, Group, Hash, PublicKey, Signed,
-    wire::{CaseAnswer, GatewayToSigner, SignerToGateway},
+    Accusation, Case, EquivocationProof, Evidence, ExclusionBundle, Group, Hash, MAX_MEMBER_COUNT,
+    PublicKey, Signed,
+    wire::{CaseAnswer, GatewayToSigner, LeaderPart, MAX_LEADER_ID_COUNT, SignerToGateway},
 };
 
 use super::{
     Ban, FLUSH_DELAY, Output, Signer,
     equivocation::Conflict,
+    evidence_sync::PartialListing,
     proof_checks::{BundleCheck, CaseCheck, Proof},
 };
 use crate::{Cause, Outgoing, audit::Event};
@@ -22,11 +24,9 @@ impl Signer {
     pub(super) fn handle_gateway_message(&mut self, peer: PublicKey, message: GatewayToSigner) {
         match message {
             GatewayToSigner::Leader { term, evidence_ids } => {
-                self.gateway_terms.retain(|(key, _)| *key != peer);
-                self.gateway_terms.push((peer, term));
-                self.deferred_listings.insert(peer, evidence_ids);
-                self.apply_leader_listing();
+                self.handle_announcement(peer, term, evidence_ids)
             }
+            GatewayToSigner::LeaderPart(part) => self.handle_announcement_part(peer, part),
             GatewayToSigner::Evidence(evidence) => {
                 let listing_number = (self.get_leader() == Some(peer))
                     .then(|| self.stored_bundles.get_listing_number());
@@ -51,10 +51,42 @@ impl Signer {
         }
     }
 
+    fn handle_announcement(&mut self, peer: PublicKey, term: u64, evidence_ids: Vec<Hash>) {
+        self.partial_listings.remove(&peer);
+        self.gateway_terms.retain(|(key, _)| *key != peer);
+        self.gateway_terms.push((peer, term));
+        self.deferred_listings.insert(peer, evidence_ids);
+        self.apply_leader_listing();
+    }
+
+    fn handle_announcement_part(&mut self, peer: PublicKey, part: LeaderPart) {
+        // The first term allows for bans, and for groups that only a later manifest lists.
+        let max_count =
+            MAX_LEADER_ID_COUNT + MAX_MEMBER_COUNT * self.keyring.manifest.get_groups().len();
+        let LeaderPart {
+            term,
+            start_index,
+            total_count,
+            ..
+        } = part;
+        let previous = self.partial_listings.remove(&peer);
+        let listing =
+            PartialListing::join_part(previous, part).filter(|_| total_count <= max_count as u64);
+        match listing.map(PartialListing::try_into_ids) {
+            Some(Ok(evidence_ids)) => self.handle_announcement(peer, term, evidence_ids),
+            Some(Err(listing)) => drop(self.partial_listings.insert(peer, listing)),
+            None => tracing::warn!(
+                %peer, start_index, total_count, max_count,
+                "ignoring a part of a list of exclusions that is out of order, or whose total_count exceeds max_count"
+            ),
+        }
+    }
+
     /// A restore lowers the term, so a gateway whose announcement was outranked may be the leader.
     pub(super) fn remove_gateway(&mut self, peer: &PublicKey) {
         self.gateway_terms.retain(|(key, _)| key != peer);
         self.deferred_listings.remove(peer);
+        self.partial_listings.remove(peer);
         self.apply_leader_listing();
     }
 

@@ -7,7 +7,10 @@ use frostproof_evidence::{
 };
 use frostproof_protocol::{
     Canonical, Case, EquivocationProof, Evidence, Hash,
-    wire::{CaseAnswer, DeclineReason::*, GatewayToSigner, SignRequest, SignerToGateway},
+    wire::{
+        CaseAnswer, DeclineReason::*, GatewayToSigner, LeaderPart, MAX_LEADER_ID_COUNT,
+        SignRequest, SignerToGateway,
+    },
 };
 use frostproof_signer::{Incoming, NoHooks, Policy, audit::Event, fixture::create_statement};
 
@@ -246,6 +249,55 @@ fn slow_bundles_are_not_fetched_until_the_leader_closes_the_link() {
     }
     assert!(take_fetched_ids(&mut harness).len() <= max_fetch_count);
     assert!(harness.signer.is_ready());
+}
+
+#[test]
+fn list_in_parts_takes_effect_only_when_it_is_complete() {
+    let peers = create_peers(1);
+    let evidence =
+        [1, 2, 3].map(|accused| peers.create_exclusion(create_case(&peers, 0, accused).proof));
+    let mut evidence_ids = evidence.each_ref().map(Canonical::compute_hash);
+    evidence_ids.sort();
+    let mut harness = Harness::connect(peers, 0, SignerOptions::default(), NoHooks);
+    let mut send_parts = |parts: &[(u64, usize)]| {
+        for &(term, index) in parts {
+            let part = LeaderPart {
+                term,
+                start_index: index as u64,
+                total_count: 3,
+                evidence_ids: vec![evidence_ids[index]],
+            };
+            harness.send_from_gateway(0, GatewayToSigner::LeaderPart(part));
+        }
+        assert!(!harness.signer.is_ready());
+        take_fetched_ids(&mut harness)
+    };
+    // A gap, a missing start, and parts of two terms.
+    assert_eq!(send_parts(&[(1, 0), (1, 2), (1, 1), (1, 2)]), []);
+    assert_eq!(send_parts(&[(1, 0), (1, 1), (2, 2)]), []);
+    assert_eq!(send_parts(&[(2, 0), (2, 0), (2, 1)]), []);
+    assert_eq!(send_parts(&[(2, 2)]), evidence_ids);
+    for item in evidence {
+        assert!(!harness.signer.is_ready());
+        harness.send_from_gateway(0, GatewayToSigner::Evidence(item));
+    }
+    assert!(harness.signer.is_ready());
+}
+
+#[test]
+fn list_beyond_a_frame_is_fetched_unless_it_exceeds_what_the_manifest_allows() {
+    for (id_count, is_fetched) in [
+        (MAX_LEADER_ID_COUNT + 1, true),
+        (2 * MAX_LEADER_ID_COUNT, false),
+    ] {
+        let mut harness = Harness::connect(create_peers(1), 0, SignerOptions::default(), NoHooks);
+        let evidence_ids = (0..id_count).map(|index| Hash::digest(&index.to_le_bytes()));
+        for message in GatewayToSigner::create_announcement(1, evidence_ids.collect()) {
+            harness.send_from_gateway(0, message);
+        }
+        assert_eq!(!take_fetched_ids(&mut harness).is_empty(), is_fetched);
+        assert!(!harness.signer.is_ready());
+    }
 }
 
 #[test]
