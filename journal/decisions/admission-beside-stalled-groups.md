@@ -13,6 +13,8 @@ The figures follow from the default limits, for a release of 10,000 beside group
 | Do not count stalled requests at all | 10,000 | Each further outage would add up to 32,000 requests, without a bound. |
 | **Do not count them, within twice the limit** | 10,000 | Chosen for the number of requests. That limit bounds the wait, to which stalled groups add nothing. |
 
+On real processes, with 4,000 groups of which two held 16,000 live and 48,000 backfill requests, a healthy release of 10,000 had 940 signed and 9,060 rejected on 0.4.0. All are now signed. One run each.
+
 ## The sum
 
 A group's state changes with the leader's report, which the store does not know, so the store cannot keep the sum. The acceptor computes it only for a request that the cluster's limit would otherwise reject.
