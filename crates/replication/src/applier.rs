@@ -324,6 +324,12 @@ impl Applier {
         self.0.machine.lock().create_sink()
     }
 
+    /// Blocks, but does not wait for `apply`.
+    pub fn create_trial_sink(&self) -> io::Result<Box<dyn SnapshotSink>> {
+        let values = self.0.values.as_ref();
+        (values.ok_or_else(|| io::Error::other("the state has no values"))?).create_trial_sink()
+    }
+
     /// Replaces the state with the snapshot in `sink`, which must end at `expected_log_id`.
     pub async fn install_snapshot(
         &self,

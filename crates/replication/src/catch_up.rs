@@ -8,6 +8,7 @@ use std::io;
 use crate::error::{CallError, CopyError};
 use crate::log::{ENTRY_BATCH_BYTES, LogStore, Record};
 use crate::rpc::{FetchResponse, PeerClient, PeerDialer, Request, Response};
+use crate::snapshot_space::DownloadPurpose;
 use crate::snapshot_transfer::download_snapshot;
 use crate::storage::Storage;
 use crate::types::{ClusterIdentity, Entry, LogId, get_next_index};
@@ -81,17 +82,23 @@ pub(crate) async fn fetch_entries(
     }
 }
 
-/// Returns once the last log id is at least `target`, and durable.
+/// Returns once the last log id is at least `target`, and durable. Applies no entry to an outdated
+/// state, since that would block.
 pub(crate) async fn copy_log(
     storage: &Storage,
     dialer: &PeerDialer,
     identity: ClusterIdentity,
     source: &PeerClient,
     target: LogId,
+    mut is_state_outdated: bool,
 ) -> Result<(), CopyError> {
     let Storage { log, applier, .. } = storage;
     // Applied entries are committed, so the peer's log agrees with them.
     let mut first_index = get_next_index(applier.get_applied_log_id());
+    if is_state_outdated {
+        // The source may have purged entries that this log has and the state lacks.
+        first_index = find_common_end(log, source, first_index, target).await?;
+    }
     while log.lock_index().get_last_log_id() < Some(target) {
         match fetch_entries(source, first_index, target).await? {
             Some((mut entries, committed_end_index)) => {
@@ -100,13 +107,14 @@ pub(crate) async fn copy_log(
                 first_index += entries.len() as u64;
                 merge_entries(storage, &entries).await?;
                 // Raft would otherwise load the whole copied range into memory to apply it.
-                if follows_applied_state {
+                if follows_applied_state && !is_state_outdated {
                     entries.retain(|entry| entry.log_id.index < committed_end_index);
                     applier.apply_entries(identity, entries).await?;
                 }
             }
             None => {
-                let (state, sink) = download_snapshot(storage, dialer, source).await?;
+                let (state, sink) =
+                    download_snapshot(storage, dialer, source, DownloadPurpose::CatchUp).await?;
                 if state.log_id.index < first_index {
                     return Err(build_peer_error(format!(
                         "the snapshot ends before index {first_index}"
@@ -115,10 +123,32 @@ pub(crate) async fn copy_log(
                 applier.install_snapshot(sink, Some(state.log_id)).await?;
                 storage.align_log().await?;
                 first_index = state.log_id.index + 1;
+                is_state_outdated = false;
             }
         }
     }
     Ok(())
+}
+
+/// Returns an index of at least `min_index` below which `log` agrees with that of `source`.
+async fn find_common_end(
+    log: &LogStore,
+    source: &PeerClient,
+    min_index: u64,
+    target: LogId,
+) -> Result<u64, CopyError> {
+    let mut end_index = get_next_index(log.lock_index().get_last_log_id()).min(target.index);
+    let mut step = 1;
+    while end_index > min_index
+        && let Some((entries, _)) = fetch_entries(source, end_index - 1, target).await?
+    {
+        if log.lock_index().get_log_id(end_index - 1) == Some(entries[0].log_id) {
+            return Ok(end_index);
+        }
+        end_index = end_index.saturating_sub(step);
+        step *= 2;
+    }
+    Ok(min_index)
 }
 
 /// Appends `entries`, replacing the log from the first one that differs.

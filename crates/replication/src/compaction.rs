@@ -18,7 +18,7 @@ use crate::types::{LogId, get_next_index};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// openraft loads all entries that wait to be applied into memory at once.
-const MAX_APPLY_BACKLOG_BYTES: u64 = 128 << 20;
+pub(crate) const MAX_APPLY_BACKLOG_BYTES: u64 = 128 << 20;
 
 /// Returns only on failure.
 pub(crate) async fn compact_log(

@@ -76,7 +76,8 @@ pub struct ReplicaConfig {
     /// Without it, a restart waits for dead peers unless a leader lets the replica in.
     pub marker_file: Option<PathBuf>,
     /// The state cannot apply its next entry, and any peer whose [`ValueStore`](crate::ValueStore) has a
-    /// value for this key is past that entry. The boot gate installs the snapshot of such a peer.
+    /// value for this key is past that entry. The boot gate installs the snapshot of such a peer. If it cannot,
+    /// the replica takes part with the old state.
     pub outdated_state_key: Option<Bytes>,
     pub settings: ReplicaSettings,
 }

@@ -16,12 +16,14 @@ use crate::config::LEADER_TIMEOUT;
 use crate::entry_digest::EntryDigests;
 use crate::error::{CallError, STOPPED_CAUSE, describe_send_error};
 use crate::failover::{FailoverHandle, HandoverCause, Route};
+use crate::gate::prepare_replacement;
 use crate::headers::HeaderTable;
 use crate::history::History;
 use crate::membership::PeerList;
 use crate::membership_change::{MAX_QUEUED_PREPARATIONS, PreparationCall};
 use crate::node::Node;
 use crate::peer_table::PeerTable;
+use crate::probe::Prober;
 use crate::proposal_queue::{
     Committed, LeaderScope, MAX_QUEUED_PROPOSALS, Proposal, ProposalClass, submit_proposal,
 };
@@ -62,6 +64,7 @@ pub struct Replica {
     peers: Weak<PeerTable>,
     /// Weak, so that a stopped replica's files are closed.
     storage: Weak<Storage>,
+    prober: Weak<Prober>,
 }
 
 impl Replica {
@@ -181,6 +184,7 @@ impl Replica {
             last_repair_source: Arc::default(),
             peers: Arc::downgrade(&node.peers),
             storage: Arc::downgrade(&node.storage),
+            prober: Arc::downgrade(&node.prober),
         };
         tokio::spawn(async move {
             run_tasks(
@@ -286,6 +290,15 @@ impl Replica {
             Some(peers) => repair::has_peer_value(&peers, key).await,
             None => false,
         }
+    }
+
+    /// Call it while `apply` is blocked, before a restart with `key` as `config.outdated_state_key`.
+    ///
+    /// A replica that takes part in Raft keeps doing so, and downloads a peer's snapshot, of which it
+    /// keeps the parts. If that fails, the restart would be useless, and this returns the cause.
+    pub async fn prepare_state_replacement(&self, key: Bytes) -> Result<(), String> {
+        let prober = self.prober.upgrade().ok_or(STOPPED_CAUSE)?;
+        prepare_replacement(&prober, key).await
     }
 
     /// Compares a value of the [`ValueStore`](crate::ValueStore) with those of the other voters.

@@ -12,8 +12,8 @@ use tokio::time::{Instant, timeout};
 
 use crate::blocking::run_blocking;
 use crate::error::{CallError, CopyError};
-use crate::rpc::{PeerClient, PeerConnection, PeerDialer, Request, Response};
-use crate::snapshot_space::DownloadSpace;
+use crate::rpc::{PeerClient, PeerConnection, PeerDialer, RESPONSE_TIMEOUT, Request, Response};
+use crate::snapshot_space::{DownloadPurpose, DownloadSpace};
 use crate::state_machine::{MissingPart, SnapshotSink};
 
 /// Linux sends at most 4 MiB per connection and round trip. One link for each such time allows 250 MB/s.
@@ -84,11 +84,17 @@ impl PartCopier<'_> {
     async fn copy_part(&self, link: &PeerConnection, part: MissingPart) -> Result<bool, CopyError> {
         let size_bytes = part.size_bytes.min(WINDOW_BYTES_PER_LINK as u64) as u32;
         let _bytes = self.window.acquire_many(size_bytes).await;
+        let part_timeout = match self.space.purpose {
+            // The cluster may be waiting for this replica's vote, and a trial can copy the part later.
+            DownloadPurpose::Replacement => RESPONSE_TIMEOUT,
+            DownloadPurpose::CatchUp | DownloadPurpose::Trial => PART_TIMEOUT,
+        };
         for key in part.keys {
             if self.space.check_free_space().is_err() {
                 break;
             }
-            let Some(value) = read_value(link, key.clone()).await? else {
+            let Some(value) = read_value_with_timeout(link, key.clone(), part_timeout).await?
+            else {
                 continue;
             };
             let (_thread, sink) = (self.storing_threads.acquire().await, self.sink.clone());
@@ -112,12 +118,20 @@ pub(crate) async fn read_value(
     link: &PeerConnection,
     key: Bytes,
 ) -> Result<Option<Bytes>, CallError> {
-    match timeout(PART_TIMEOUT, link.send_request(Request::ReadValue(key))).await {
+    read_value_with_timeout(link, key, PART_TIMEOUT).await
+}
+
+async fn read_value_with_timeout(
+    link: &PeerConnection,
+    key: Bytes,
+    value_timeout: Duration,
+) -> Result<Option<Bytes>, CallError> {
+    match timeout(value_timeout, link.send_request(Request::ReadValue(key))).await {
         Ok(Ok(Response::Value(value))) => Ok(value),
         Ok(Ok(_)) => Err(CallError::from_unexpected_response()),
         Ok(Err(error)) => Err(error),
         Err(_) => Err(CallError::Failed(format!(
-            "no value has arrived in {PART_TIMEOUT:?}"
+            "no value has arrived in {value_timeout:?}"
         ))),
     }
 }

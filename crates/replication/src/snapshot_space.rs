@@ -37,16 +37,29 @@ impl SnapshotSpace {
     }
 }
 
+/// Why a replica downloads a snapshot.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DownloadPurpose {
+    /// The peers have purged the entries that its log lacks, so it stores none until the download ends.
+    CatchUp,
+    /// The boot gate replaces an outdated state. If that fails, the replica takes part with its log.
+    Replacement,
+    /// Shows that a replacement would succeed, while the replica takes part and `apply` is blocked.
+    Trial,
+}
+
 /// The disk, as all steps of one download see it. So a shortage in any of them is remembered.
 pub(crate) struct DownloadSpace<'a> {
     pub storage: &'a Storage,
+    pub purpose: DownloadPurpose,
     is_exhausted: AtomicBool,
 }
 
 impl<'a> DownloadSpace<'a> {
-    pub fn new(storage: &'a Storage) -> Self {
+    pub fn new(storage: &'a Storage, purpose: DownloadPurpose) -> Self {
         Self {
             storage,
+            purpose,
             is_exhausted: AtomicBool::new(false),
         }
     }
@@ -59,6 +72,20 @@ impl<'a> DownloadSpace<'a> {
             return Err(CallError::Rejected(cause.to_owned()));
         }
         Ok(())
+    }
+
+    /// Parts outlast a failed download. So a replica that can go on with its log copies none unless all
+    /// fit, and leave room for the log.
+    pub fn check_part_space(&self, missing_bytes: u64) -> Result<(), CallError> {
+        let room_bytes = self.storage.get_part_room_bytes();
+        if self.purpose == DownloadPurpose::CatchUp || missing_bytes <= room_bytes {
+            return Ok(());
+        }
+        self.mark_exhausted();
+        Err(CallError::Rejected(format!(
+            "the snapshot needs {} more free bytes on the disk",
+            missing_bytes - room_bytes
+        )))
     }
 
     pub fn mark_exhausted(&self) {

@@ -21,7 +21,7 @@ use crate::open_snapshots::announce_snapshot;
 use crate::peer_table::PeerTable;
 use crate::rpc::{Append, PeerClient, PeerConnection, PeerDialer, Request, Response};
 use crate::snapshot_parts::copy_parts;
-use crate::snapshot_space::DownloadSpace;
+use crate::snapshot_space::{DownloadPurpose, DownloadSpace};
 use crate::state_machine::{SnapshotSink, SnapshotSource};
 use crate::storage::Storage;
 use crate::types::{LogId, Vote, get_next_index};
@@ -113,12 +113,13 @@ pub(crate) async fn download_snapshot(
     storage: &Storage,
     dialer: &PeerDialer,
     source: &PeerClient,
+    purpose: DownloadPurpose,
 ) -> Result<(AppliedState, Box<dyn SnapshotSink>), CopyError> {
     storage.check_snapshot_space()?;
     let peer = &source.name;
     tracing::info!(peer, "downloading a snapshot");
     copy_membership_history(storage, &source.data).await?;
-    let space = DownloadSpace::new(storage);
+    let space = DownloadSpace::new(storage, purpose);
     let result = download_state_and_parts(&space, dialer, source).await;
     if result.is_err() && space.is_exhausted() {
         storage.record_snapshot_shortage()?;
@@ -149,6 +150,7 @@ async fn download_state_and_parts(
             missing_bytes,
             "received the state"
         );
+        space.check_part_space(missing_bytes)?;
         let is_last_round = missing_bytes <= state_bytes.max(storage.max_log_bytes);
         if !is_last_round {
             storage.log_pins.requested.send_replace(None);
@@ -177,8 +179,12 @@ async fn download_state(
     }
     (storage.log_pins.requested).send_replace(Some(state.log_id.index + 1));
 
-    let applier = storage.applier.clone();
-    let mut sink = run_blocking(move || applier.create_sink()).await?;
+    let (applier, purpose) = (storage.applier.clone(), space.purpose);
+    let create_sink = move || match purpose {
+        DownloadPurpose::CatchUp | DownloadPurpose::Replacement => applier.create_sink(),
+        DownloadPurpose::Trial => applier.create_trial_sink(),
+    };
+    let mut sink = run_blocking(create_sink).await?;
     let (chunk_sender, chunks) = mpsc::channel(CHUNKS_IN_FLIGHT);
     let (result_sender, result) = oneshot::channel();
     // Not a blocking task, for the same reason as the export.
@@ -299,8 +305,13 @@ impl SnapshotInstaller {
             {
                 return Ok(Response::CurrentVote(own_vote));
             }
-            let (state, sink) =
-                download_snapshot(&self.storage, &self.peers.dialer, &leader).await?;
+            let (state, sink) = download_snapshot(
+                &self.storage,
+                &self.peers.dialer,
+                &leader,
+                DownloadPurpose::CatchUp,
+            )
+            .await?;
             if Some(state.log_id) < last_log_id || state.log_id.ballot > vote.ballot {
                 return Err(CallError::Rejected(
                     "the sender of the request no longer leads".to_owned(),

@@ -116,13 +116,17 @@ pub struct MissingPart {
     pub size_bytes: u64,
 }
 
-/// The values of a state that never change, and are the same on every replica. Both methods may block.
+/// The values of a state that never change, and are the same on every replica. All methods may block.
 pub trait ValueStore: Send + Sync {
     /// Returns `None` only if this replica is known to lack the value, and fails if it cannot read it now.
     fn read_value(&self, key: &[u8]) -> io::Result<Option<Bytes>>;
 
     /// Replaces a damaged value durably.
     fn repair_value(&self, key: &[u8], value: Bytes) -> io::Result<()>;
+
+    /// Like [`StateMachine::create_snapshot_sink`], but `apply` may be running. This sink is never
+    /// installed. The next one finds the parts that it has stored.
+    fn create_trial_sink(&self) -> io::Result<Box<dyn SnapshotSink>>;
 }
 
 /// For a state that fits in memory.

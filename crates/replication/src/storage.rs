@@ -13,6 +13,7 @@ use frostproof_transport::ADDRESS_DIRECTORY_NAME;
 
 use crate::applier::Applier;
 use crate::blocking::run_blocking;
+use crate::compaction::MAX_APPLY_BACKLOG_BYTES;
 use crate::error::CallError;
 use crate::gate_record::{
     GATE_FILE_NAME, GateRecord, KEY_FILE_NAME, SPARE_FILE_NAME, STOLEN_KEYS_FILE_NAME,
@@ -340,6 +341,12 @@ impl Storage {
     /// Returns the free bytes above twice the reserve, where a gateway starts to reject its clients.
     pub fn get_spare_bytes(&self) -> u64 {
         (self.get_free_bytes()).map_or(0, |bytes| bytes.saturating_sub(2 * self.reserved_bytes))
+    }
+
+    /// Returns the free bytes above the reserve and a margin for entries that cannot be applied yet.
+    pub fn get_part_room_bytes(&self) -> u64 {
+        let kept_bytes = self.reserved_bytes + self.reserved_bytes.min(MAX_APPLY_BACKLOG_BYTES);
+        (self.get_free_bytes()).map_or(0, |bytes| bytes.saturating_sub(kept_bytes))
     }
 
     fn get_free_bytes(&self) -> io::Result<u64> {

@@ -36,6 +36,8 @@ pub(crate) struct Repairs {
 pub(crate) struct RepairState {
     has_guard: bool,
     blocker: Option<Blocker>,
+    /// Why the state is not replaced yet, if peers have deleted the value of `blocker`.
+    replacement_status: Option<String>,
     /// Retention can delete the requests below it without a damaged file or value.
     pub(crate) deletable_end_sequence: u64,
     pub(crate) lost_segments: LostSegments,
@@ -69,6 +71,11 @@ impl Repairs {
         self.lock_state().blocker.is_some()
     }
 
+    pub(crate) fn set_replacement_status(&self, status: String) {
+        let mut state = self.lock_state();
+        state.replacement_status = state.blocker.is_some().then_some(status);
+    }
+
     pub(crate) fn notify_change(&self) {
         self.changed.notify_all();
     }
@@ -96,7 +103,8 @@ impl Repairs {
             interval = MAX_RETRY_INTERVAL.min(2 * interval);
             result = operation();
         }
-        self.lock_state().blocker = None;
+        let mut state = self.lock_state();
+        (state.blocker, state.replacement_status) = (None, None);
         result
     }
 }
@@ -114,7 +122,11 @@ impl StoreReader {
                     .clone(),
             )
         };
-        self.describe_damaged_keys().or_else(describe_blocker)
+        let cause = self.describe_damaged_keys().or_else(describe_blocker)?;
+        Some(match &self.repairs.lock_state().replacement_status {
+            Some(status) => format!("{cause}; {status}"),
+            None => cause,
+        })
     }
 
     /// Returns the values without which the store applies no command.

@@ -55,6 +55,11 @@ impl IncomingSnapshot {
     /// No command may be applied during the call.
     pub(crate) fn new(backend: &DiskBackend) -> io::Result<Self> {
         remove_expired_parts(backend)?;
+        Self::create_without_cleanup(backend)
+    }
+
+    /// A command may be running.
+    pub(crate) fn create_without_cleanup(backend: &DiskBackend) -> io::Result<Self> {
         Ok(Self {
             generation: backend.create_generation()?,
             segments: backend.get_segments().cloned(),

@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use tokio::{
     runtime::Handle,
     task::spawn_blocking,
-    time::{sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use super::scrub::ScrubTask;
@@ -19,6 +19,10 @@ const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const REPAIRS_IN_FLIGHT: usize = 8;
 /// A peer that has not applied a deletion yet has this long to supply its copy.
 const DELETION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// Each attempt may download the state without its segments.
+const MAX_DOWNLOAD_INTERVAL: Duration = Duration::from_secs(30);
+/// After a restart that may have failed to replace the state, since each can interrupt the signing.
+const MIN_RESTART_INTERVAL: Duration = Duration::from_secs(60);
 /// In the store's directory. Passes the key of [`Unrepairable::DeletedAtPeer`] to the next process.
 const OUTDATED_FILE_NAME: &str = "outdated";
 
@@ -31,10 +35,44 @@ pub(super) enum Unrepairable {
 }
 
 impl ScrubTask {
-    pub(super) async fn repair_awaited_values(self) -> Unrepairable {
+    /// `has_restarted` tells whether the previous process ended with [`Unrepairable::DeletedAtPeer`].
+    pub(super) async fn repair_awaited_values(self, has_restarted: bool) -> Unrepairable {
         tokio::select! {
             value_count = self.repair_until_loss() => Unrepairable::OnlyCopy(value_count),
-            key = wait_for_deletion(&self.scrubber, &self.replica) => Unrepairable::DeletedAtPeer(key),
+            key = self.wait_for_replacement(has_restarted) => Unrepairable::DeletedAtPeer(key),
+        }
+    }
+
+    /// Like [`wait_for_deletion`], but also waits until a restart can replace the state.
+    async fn wait_for_replacement(&self, has_restarted: bool) -> Bytes {
+        let earliest_restart = Instant::now() + MIN_RESTART_INTERVAL * u32::from(has_restarted);
+        let (mut interval, mut last_cause) = (DELETION_CHECK_INTERVAL, None);
+        let set_status = |status: &str| {
+            let status = format!("a peer has deleted that data, and this gateway {status}");
+            self.scrubber.set_replacement_status(status);
+        };
+        loop {
+            let key = wait_for_deletion(&self.scrubber, &self.replica).await;
+            if last_cause.is_none() {
+                set_status("copies that peer's state");
+            }
+            match self.replica.prepare_state_replacement(key.clone()).await {
+                // A repair may have arrived during the download.
+                Ok(()) if !self.scrubber.is_apply_blocked() => last_cause = None,
+                Ok(()) if Instant::now() >= earliest_restart => return key,
+                Ok(()) => {
+                    set_status("will restart to replace its state");
+                    sleep_until(earliest_restart).await;
+                }
+                Err(cause) => {
+                    set_status(&format!("cannot replace its state yet: {cause}"));
+                    if last_cause.replace(cause.clone()).as_ref() != Some(&cause) {
+                        tracing::error!(cause, "cannot replace this gateway's state yet");
+                    }
+                    sleep(interval).await;
+                    interval = MAX_DOWNLOAD_INTERVAL.min(2 * interval);
+                }
+            }
         }
     }
 

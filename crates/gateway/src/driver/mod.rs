@@ -156,6 +156,7 @@ async fn serve(
         .ok();
     replica_config.outdated_state_key =
         take_outdated_state_key(&state_directory).with_context(describe_failure)?;
+    let has_restarted = replica_config.outdated_state_key.is_some();
     if latest.find_former_gateway(&own_key).is_some() {
         tracing::warn!(
             key_file = %config.key_file.display(),
@@ -243,7 +244,7 @@ async fn serve(
         min_free_disk_bytes: config.http.admission.min_free_disk_bytes,
     }));
     let scrub = scrub::ScrubTask::new(scrubber, replica.clone(), &mut registry);
-    let mut repair_task = tokio::spawn(scrub.clone().repair_awaited_values());
+    let mut repair_task = tokio::spawn(scrub.clone().repair_awaited_values(has_restarted));
     tokio::spawn(expiring_requests::verify_expiring_requests(
         reader.clone(),
         manifest.subscribe(),

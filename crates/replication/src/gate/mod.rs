@@ -45,7 +45,8 @@ pub(crate) use self::lineage::StartReport;
 pub(crate) use self::marker::{LogPosition, Marker};
 use self::new_entry::LeaderMismatch;
 pub(crate) use self::new_entry::commit_empty_entry;
-use self::outdated_state::{can_supply_state, replace_state};
+pub(crate) use self::outdated_state::prepare_replacement;
+use self::outdated_state::{download_state, install_state};
 use self::plan::{RETRY_DELAY, RecoveryPlan};
 use self::sweep::{SweepError, sweep_twice};
 use crate::blocking::run_blocking;
@@ -56,6 +57,7 @@ use crate::log::{LogStore, Record};
 use crate::peer_table::PeerTable;
 use crate::probe::Prober;
 use crate::rpc::PeerClient;
+use crate::snapshot_space::DownloadPurpose;
 use crate::status::{GateState, StatusPublisher};
 use crate::storage::Storage;
 use crate::types::{Ballot, ClusterIdentity, Vote};
@@ -175,9 +177,7 @@ impl BootGate {
             }
         }
         persist_ballot(log, plan.ballot).await?;
-        if !self.replace_outdated_state().await? {
-            return Ok(false);
-        }
+        let is_state_outdated = self.replace_outdated_state().await?;
         let last_log_id = log.lock_index().get_last_log_id();
         let Some((target, source)) =
             (plan.target.as_ref()).filter(|(target, _)| Some(*target) > last_log_id)
@@ -185,27 +185,57 @@ impl BootGate {
             return Ok(true);
         };
         let dialer = &self.peers.dialer;
-        let copy = copy_log(&self.storage, dialer, plan.identity, source, *target);
+        let copy = copy_log(
+            &self.storage,
+            dialer,
+            plan.identity,
+            source,
+            *target,
+            is_state_outdated,
+        );
         self.run_copy(source, copy).await
     }
 
-    /// Returns false if each peer that has a later state has failed to supply it. Without such a peer
-    /// the replica goes on, since the others may need its vote to reach that state.
+    /// Tries each source once, and returns whether the state stays outdated. The replica then goes on,
+    /// since the others may need its vote and its log.
     async fn replace_outdated_state(&self) -> Result<bool, Error> {
         let Some(key) = self.outdated_state_key.lock().clone() else {
-            return Ok(true);
+            return Ok(false);
         };
-        let mut has_source = false;
-        for (_, peer) in self.peers.list_members() {
-            if can_supply_state(&self.prober, &peer, key.clone()).await {
-                has_source = true;
-                if (self.run_copy(&peer, replace_state(&self.prober, &peer))).await? {
-                    *self.outdated_state_key.lock() = None;
-                    return Ok(true);
-                }
+        let report_source = |source: &PeerClient| _ = self.report_copy(source);
+        match download_state(
+            &self.prober,
+            key,
+            DownloadPurpose::Replacement,
+            report_source,
+        )
+        .await
+        {
+            Ok((state, sink)) => {
+                install_state(&self.storage, state, sink).await?;
+                persist_ballot(&self.storage.log, None).await?;
+                *self.outdated_state_key.lock() = None;
+                Ok(false)
+            }
+            Err(cause) => {
+                tracing::error!(
+                    cause,
+                    "cannot replace the outdated state; keeping it for now"
+                );
+                Ok(true)
             }
         }
-        Ok(!has_source)
+    }
+
+    /// Publishes the state unless the disk is known to be too full. Returns whether it has space.
+    fn report_copy(&self, source: &PeerClient) -> bool {
+        let has_space = self.storage.check_snapshot_space().is_ok();
+        if has_space {
+            self.status.set_gate_state(GateState::Copying {
+                peer: source.name.clone(),
+            });
+        }
+        has_space
     }
 
     /// Returns whether `copy` has succeeded.
@@ -215,12 +245,7 @@ impl BootGate {
         copy: impl Future<Output = Result<(), CopyError>>,
     ) -> Result<bool, Error> {
         // A full disk tries too, since it may lack only empty entries.
-        let has_space = self.storage.check_snapshot_space().is_ok();
-        if has_space {
-            self.status.set_gate_state(GateState::Copying {
-                peer: source.name.clone(),
-            });
-        }
+        let has_space = self.report_copy(source);
         match copy.await {
             Ok(()) => Ok(persist_ballot(&self.storage.log, None)
                 .await

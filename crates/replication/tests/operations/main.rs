@@ -10,6 +10,7 @@ mod handover;
 mod initialization;
 mod marker;
 mod membership;
+mod outdated_state;
 mod repair;
 mod restored_peers;
 mod service;

@@ -9,7 +9,7 @@ use crate::cluster::{Cluster, limit_duration, wait_until};
 use crate::marker::{launch_with_markers, restart_nodes, wait_for_vouchers};
 use crate::support::{FILE_KEY, get_node_directory};
 
-fn write_file(cluster: &Cluster, node_index: usize, name: &str, content: &str) {
+pub fn write_file(cluster: &Cluster, node_index: usize, name: &str, content: &str) {
     fs::write(
         get_node_directory(&cluster.configs[node_index]).join(name),
         content,
@@ -120,7 +120,7 @@ async fn launch_with_purged_log() -> Cluster {
     cluster
 }
 
-fn count_installed_snapshots(cluster: &Cluster) -> u64 {
+pub fn count_installed_snapshots(cluster: &Cluster) -> u64 {
     cluster.get_machine(2).state.lock().installed_snapshot_count
 }
 

@@ -83,6 +83,12 @@ impl TestMachine {
             has_term_ids: true,
         }
     }
+
+    fn wait_for_removal(&self, file_name: &str) {
+        while self.path.with_file_name(file_name).exists() {
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
+    }
 }
 
 pub struct TestSnapshot(TestMachine, State);
@@ -100,13 +106,18 @@ impl SnapshotSource for TestSnapshot {
     }
 
     fn write_to(&self, writer: &mut dyn Write) -> io::Result<()> {
+        if self.0.path.with_file_name("failing-export").exists() {
+            return Err(io::Error::other("the source's disk fails"));
+        }
         borsh::to_writer(writer, &self.1)
     }
 }
 
-/// While the file `full-sink` exists, the snapshot has a part for which the disk has no room.
+/// While the file `full-sink` exists, the snapshot has a part for which the disk has no room. While
+/// `part-size` exists, it has a part that claims the size in that file.
 pub struct TestSink {
     bytes: Vec<u8>,
+    part_bytes: Option<u64>,
     is_disk_full: bool,
 }
 
@@ -116,14 +127,18 @@ impl SnapshotSink for TestSink {
     }
 
     fn list_missing_parts(&self) -> io::Result<Vec<MissingPart>> {
-        Ok(Vec::from_iter(self.is_disk_full.then(|| MissingPart {
+        let size_bytes = self.part_bytes.or(self.is_disk_full.then_some(4));
+        Ok(Vec::from_iter(size_bytes.map(|size_bytes| MissingPart {
             keys: vec![Bytes::from_static(b"part")],
-            size_bytes: 4,
+            size_bytes,
         })))
     }
 
     fn store_part(&self, _: &[u8], _: Bytes) -> io::Result<()> {
-        Err(io::ErrorKind::StorageFull.into())
+        match self.is_disk_full {
+            true => Err(io::ErrorKind::StorageFull.into()),
+            false => Ok(()),
+        }
     }
 }
 
@@ -131,17 +146,20 @@ impl SnapshotSink for TestSink {
 impl ValueStore for TestMachine {
     fn read_value(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
         if key != FILE_KEY.as_bytes() {
+            self.wait_for_removal("blocked-parts");
             return Ok(Some(Bytes::copy_from_slice(key)));
         }
-        while self.path.with_file_name("blocked-values").exists() {
-            std::thread::sleep(std::time::Duration::from_millis(5));
-        }
+        self.wait_for_removal("blocked-values");
         let path = self.path.with_file_name(FILE_KEY);
         Ok(fs::read(path).ok().map(Bytes::from))
     }
 
     fn repair_value(&self, _: &[u8], value: Bytes) -> io::Result<()> {
         fs::write(self.path.with_file_name(FILE_KEY), value)
+    }
+
+    fn create_trial_sink(&self) -> io::Result<Box<dyn SnapshotSink>> {
+        Ok(Box::new(self.clone().create_snapshot_sink()?))
     }
 }
 
@@ -159,6 +177,10 @@ impl StateMachine for TestMachine {
     }
 
     fn apply(&mut self, commands: &[Bytes], position: AppliedPosition) -> io::Result<Vec<Bytes>> {
+        // Only a snapshot ends this wait, as for a state that needs a deleted value.
+        if self.state.lock().installed_snapshot_count == 0 {
+            self.wait_for_removal("blocked-apply");
+        }
         let mut state = self.state.lock();
         assert!(
             state
@@ -217,6 +239,8 @@ impl StateMachine for TestMachine {
             true => Err(io::Error::other("the sink's disk fails")),
             false => Ok(TestSink {
                 bytes: Vec::new(),
+                part_bytes: (fs::read_to_string(self.path.with_file_name("part-size")).ok())
+                    .map(|text| text.parse().unwrap()),
                 is_disk_full: self.path.with_file_name("full-sink").exists(),
             }),
         }

@@ -6,7 +6,7 @@
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
-use frostproof_replication::ValueStore;
+use frostproof_replication::{SnapshotSink, ValueStore};
 use itertools::Itertools;
 
 use super::{Backend, DiskBackend, StoredRecord, locator_page::is_paged};
@@ -16,6 +16,7 @@ use crate::{
     segments::{
         SegmentRead, SegmentRecord, SegmentStore, parts::Part, tables::scan_segment_records,
     },
+    snapshot::IncomingSnapshot,
     transaction::Transaction,
 };
 
@@ -56,6 +57,11 @@ impl Scrubber {
     /// Returns whether a command waits in `apply` for a repair.
     pub fn is_apply_blocked(&self) -> bool {
         self.1.repairs.is_blocked()
+    }
+
+    /// Adds `status` to [`StoreReader::describe_awaited_repair`] until the waiting command goes on.
+    pub fn set_replacement_status(&self, status: String) {
+        self.1.repairs.set_replacement_status(status);
     }
 
     /// Returns the key of a request's header in the [`ValueStore`].
@@ -193,5 +199,9 @@ impl ValueStore for Scrubber {
         }
         self.record_repair(key);
         Ok(())
+    }
+
+    fn create_trial_sink(&self) -> io::Result<Box<dyn SnapshotSink>> {
+        Ok(Box::new(IncomingSnapshot::create_without_cleanup(&self.0)?))
     }
 }

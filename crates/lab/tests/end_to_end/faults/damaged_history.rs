@@ -1,6 +1,10 @@
 //! Damage to what a gateway needs before it can apply a command.
 
-use std::{fs, os::unix::fs::FileExt, path::PathBuf};
+use std::{
+    fs,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use frostproof::cluster::NodeRole;
@@ -21,6 +25,8 @@ use super::{
     disks::find_first_payload,
 };
 use crate::support::create_request;
+
+const RESTART_MESSAGE: &str = "restarting to replace this gateway's state";
 
 /// Stops the gateway with all finished requests in its store, so that no replay of the log writes
 /// them again. Returns the store's directory.
@@ -85,13 +91,18 @@ async fn wait_for_deletion(cluster: &FaultCluster, name: &str, id: &RequestId) -
 /// Stops the gateway, and returns the directory of its store.
 async fn damage_first_segment(cluster: &FaultCluster, name: &str) -> Result<PathBuf> {
     let directory = stop_gateway(cluster, name, 5).await?;
+    overwrite_first_segment(&directory)?;
+    Ok(directory)
+}
+
+fn overwrite_first_segment(directory: &Path) -> Result<()> {
     for entry in fs::read_dir(directory.join("segments"))? {
         let path = entry?.path();
         if path.to_string_lossy().contains("-0000000000-") {
             fs::write(path, "damaged")?;
         }
     }
-    Ok(directory)
+    Ok(())
 }
 
 /// Restarts the gateway, and fails if it exits before it lists requests.
@@ -163,8 +174,46 @@ async fn gateway_replaces_its_state_if_its_peers_have_deleted_a_damaged_segment(
         wait_for_deletion(&cluster, name, &ids[2]).await?;
     }
     restart_until_serving(&cluster, 2).await?;
+    ensure!(cluster.read_log("gateway-2")?.contains(RESTART_MESSAGE));
     // The tombstone comes from the segment.
     wait_for_deletion(&cluster, "gateway-2", &ids[2]).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_gateway_stays_a_voter_and_restarts_once_it_can_store_a_snapshot() -> Result<()> {
+    let (cluster, name) = (FaultCluster::start().await, "gateway-2");
+    let ids = fill_segments(&cluster, name).await?;
+    let directory = cluster.cluster.get_node(name)?.data_dir.join("state");
+    cluster.supervise(|supervisor| supervisor.send_signal(name, Signal::STOP))?;
+    overwrite_first_segment(&directory)?;
+    // Each download needs the next of these names for its directory.
+    let paths =
+        Vec::from_iter((1..50).map(|number| directory.join(format!("generation-{number}"))));
+    paths.iter().try_for_each(|path| fs::write(path, ""))?;
+    let client = cluster.connect_to_gateway("gateway-0")?;
+    client.cancel_request(&ids[1]).await?;
+    client.set_retention(Some(1)).await?;
+    for peer in ["gateway-0", "gateway-1"] {
+        wait_for_deletion(&cluster, peer, &ids[2]).await?;
+    }
+    cluster.supervise(|supervisor| supervisor.send_signal(name, Signal::CONT))?;
+
+    let http_client = create_client_builder().build()?;
+    let url = format!("{}/readyz", cluster.cluster.gateway_urls[2]);
+    let is_cause_named = async || {
+        let text = http_client.get(&url).send().await?.text().await?;
+        Ok((text.contains("cannot replace its state yet: copying from")).then_some(()))
+    };
+    wait_until("the gateway names the cause", is_cause_named).await?;
+    cluster.kill_node("gateway-1")?;
+    (client.submit(&create_request("group-0", "later"), WAIT_TIMEOUT)).await?;
+    ensure!(!cluster.read_log(name)?.contains(RESTART_MESSAGE));
+
+    cluster.restart_node("gateway-1")?;
+    paths.iter().try_for_each(fs::remove_file)?;
+    wait_for_deletion(&cluster, name, &ids[2]).await?;
+    assert_eq!(cluster.read_log(name)?.matches(RESTART_MESSAGE).count(), 1);
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread")]
