@@ -35,7 +35,7 @@ Making every inherited request wait for all reports would have been simpler than
 ## What cannot be bounded
 
 **A coordinator that falls silent.** It may have started an attempt or none, and the leader sees the same. P2 needs a further dispatch in the second case, so each such coordinator can add a spoiled attempt in the first.
-Counting it as two would stop the second failover of a request, as when a region with two coordinators is lost. So it counts as one for 5 s.
+Counting it as two would stop the second failover of a request, as when a region with two coordinators is lost. So it counts as one for 5 s, and [all such coordinators as two](../bugs/lost-coordinators-used-up-the-attempts.md).
 
 **A cheater that withholds its shares.** Suppose that other coordinators report three unanswered packages. If they lie and the member is honest, P2 needs a fourth attempt within some time T.
 If they are honest, the member can answer all four after T. Asking the member does not help, since both kinds deny having packages. So T is a trade, and 5 s is what a coordinator that drops a request can already cost.
@@ -65,7 +65,7 @@ The *hold* keeps a request at the leader while its needed cheater's proof is que
 
 - A retry of a hedged or failed-over request waits one round trip to the leader. Its first attempt waits for nothing.
 - A member's third attempt at one coordinator waits for the check of an earlier share, where the fourth did.
-- If three attempts await a needed member at coordinators whose links to it are silently broken, a further coordinator waits 5 s. A coordinator that lies can cause the same wait.
+- If three attempts await a needed member at coordinators whose links to it are silently broken, a further coordinator [waits for one backoff](../bugs/cut-coordinators-withheld-the-permit.md). A coordinator that lies can make it wait 5 s.
 - A batch from which a shadow request is copied gets no covering sets.
 - A member that drops two packages of a request without ending its link gets no third from that coordinator for 120 s. An honest signer answers every package.
 

@@ -168,18 +168,22 @@ impl Attempts {
         now: Duration,
         request_id: RequestId,
     ) -> impl Iterator<Item = MemberMask> {
+        self.iter_by_request_id(request_id).map(move |attempt| {
+            match now < attempt.sent_at + MAX_TRANSFER_TIME {
+                true => attempt.unchecked_mask | attempt.pending_mask | attempt.expired_mask,
+                false => attempt.unchecked_mask,
+            }
+        })
+    }
+
+    /// Returns the active and the inactive attempts of all dispatches.
+    pub fn iter_by_request_id(&self, request_id: RequestId) -> impl Iterator<Item = &Attempt> {
         let inactive = (self.inactive_by_request_id)
             .range((request_id, 0)..=(request_id, u64::MAX))
             .map(|(_, counter)| &*self.inactive_attempts[counter]);
         (self.iter_rounds_of_all_dispatches(request_id))
             .map(|counter| &self[counter])
             .chain(inactive)
-            .map(
-                move |attempt| match now < attempt.sent_at + MAX_TRANSFER_TIME {
-                    true => attempt.unchecked_mask | attempt.pending_mask | attempt.expired_mask,
-                    false => attempt.unchecked_mask,
-                },
-            )
     }
 
     /// Returns the members that each live attempt of the request awaits.

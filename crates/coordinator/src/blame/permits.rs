@@ -16,6 +16,8 @@ use frostproof_protocol::{
 
 /// How often an entry is examined for removal. A large dispatch may arrive long after its permit.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(10);
+/// `CountsAttempts` follows a leader's announcement at once. This allows for one retransmission.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct Entry {
@@ -27,6 +29,8 @@ struct Entry {
     candidate_mask: MemberMask,
     /// `None` if the leader has sent a permit since the last report.
     reported_counts: Option<AttemptCounts>,
+    /// When the last permit arrived, if it was empty.
+    denied_at: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -39,19 +43,31 @@ pub struct Permits {
     serial: u64,
     /// Whether the current leader has sent `CountsAttempts`.
     is_leader_counting: bool,
-    /// Whether the last dispatch came from a leader that sends no permits, as in release 0.4.0.
+    /// Set while that message may still arrive.
+    announcement_deadline: Option<Duration>,
+    /// Whether the leader is known to send no permits, as in release 0.4.0.
     is_disabled: bool,
 }
 
 impl Permits {
     /// Returns the requests that have an entry. The caller reports them, which voids their permits.
-    pub fn handle_new_leader(&mut self) -> BTreeSet<RequestId> {
+    pub fn handle_new_leader(&mut self, now: Duration) -> BTreeSet<RequestId> {
+        self.announcement_deadline = Some(now + ANNOUNCEMENT_TIMEOUT);
         (self.serial, self.is_leader_counting) = (0, false);
         self.entries.keys().copied().collect()
     }
 
     pub fn record_counting_leader(&mut self) {
         (self.is_leader_counting, self.is_disabled) = (true, false);
+        self.announcement_deadline = None;
+    }
+
+    /// A leader that sends no permits may adopt requests, and dispatch none.
+    pub fn expire_announcement(&mut self, now: Duration) {
+        if (self.announcement_deadline.take_if(|time| *time <= now)).is_some() {
+            self.is_disabled = true;
+            self.changed_ids.extend(self.entries.keys());
+        }
     }
 
     pub fn record_dispatch(&mut self) {
@@ -73,9 +89,14 @@ impl Permits {
         self.serial = serial;
         let entry = self.get_or_add_entry(now, request_id);
         *entry.permit_mask.get_or_insert_default() |= member_mask;
+        entry.denied_at = member_mask.is_empty().then_some(now);
         if !member_mask.is_empty() {
             (entry.candidate_mask, entry.reported_counts) = (MemberMask::EMPTY, None);
         }
+    }
+
+    pub fn get_denial_time(&self, request_id: &RequestId) -> Option<Duration> {
+        self.entries.get(request_id)?.denied_at
     }
 
     pub fn record_attempt(&mut self, request_id: &RequestId, selected_mask: MemberMask) {
@@ -132,6 +153,7 @@ impl Permits {
         request_id: RequestId,
         counts: AttemptCounts,
         candidate_mask: Option<MemberMask>,
+        [silent_mask, responsive_mask]: [MemberMask; 2],
     ) -> AttemptReport {
         let serial = self.serial;
         let entry = self.get_or_add_entry(now, request_id);
@@ -143,6 +165,8 @@ impl Permits {
             serial,
             counts,
             candidate_mask: entry.candidate_mask,
+            silent_mask,
+            responsive_mask,
         }
     }
 
@@ -153,7 +177,9 @@ impl Permits {
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
-        self.review_timers.get_next_deadline()
+        (self.review_timers.get_next_deadline().into_iter())
+            .chain(self.announcement_deadline)
+            .min()
     }
 
     pub fn pop_review(&mut self, now: Duration) -> Option<RequestId> {

@@ -167,6 +167,10 @@ impl Coordinator {
         } else if *state == PermitState::Requested {
             *state = PermitState::Denied;
             self.requests.start_backoff(now, serial);
+            // The next report then shows whether only the other coordinators' links have failed.
+            for (_, signer_index) in self.groups[self.requests[serial].group_index].iter_members() {
+                self.signers.ping_if_quiet(now, signer_index);
+            }
         }
         self.requests.enqueue(serial);
     }
@@ -182,7 +186,7 @@ impl Coordinator {
     /// Precedes `Retained`, which accounts for the requests whose attempts are all still live.
     pub(super) fn hand_over_attempts(&mut self, now: Duration) {
         (self.gateways).send_to_leader(CoordinatorToGateway::CountsAttempts);
-        let mut request_ids = self.permits.handle_new_leader();
+        let mut request_ids = self.permits.handle_new_leader(now);
         let attempts = self.attempts.iter_active_and_inactive().filter(|attempt| {
             let counts = self.count_attempts(now, attempt.request_id);
             !attempt.is_live
@@ -200,6 +204,7 @@ impl Coordinator {
     }
 
     pub(super) fn review_attempt_counts(&mut self, now: Duration) {
+        self.permits.expire_announcement(now);
         while let Some(request_id) = self.permits.pop_review(now) {
             self.report_changed_counts(now, request_id);
             self.remove_unused_entry(now, request_id);
@@ -219,8 +224,42 @@ impl Coordinator {
         candidate_mask: Option<MemberMask>,
     ) {
         let counts = self.count_attempts(now, request_id);
-        let report = (self.permits).create_report(now, request_id, counts, candidate_mask);
+        let masks = self.assess_links(now, request_id);
+        let report = (self.permits).create_report(now, request_id, counts, candidate_mask, masks);
         (self.gateways).send_to_leader(CoordinatorToGateway::AttemptReport(report));
+    }
+
+    /// Returns the `silent_mask` and the `responsive_mask` of a report, and pings the members
+    /// that have stalled.
+    fn assess_links(&mut self, now: Duration, request_id: RequestId) -> [MemberMask; 2] {
+        let denied_at = self.permits.get_denial_time(&request_id);
+        let group_index = (self.requests.find_serial(&request_id))
+            .map(|serial| self.requests[serial].group_index)
+            .or_else(|| {
+                Some(
+                    self.attempts
+                        .iter_by_request_id(request_id)
+                        .next()?
+                        .group_index,
+                )
+            });
+        let (mut silent_mask, mut responsive_mask) = (MemberMask::EMPTY, MemberMask::EMPTY);
+        for (member, index) in group_index
+            .iter()
+            .flat_map(|index| self.groups[*index].iter_members())
+        {
+            if self.signers.has_stalled(now, index) {
+                self.signers.ping_if_quiet(now, index);
+                if self.signers.has_ignored_ping(now, index) {
+                    silent_mask.insert(member);
+                }
+            } else if (self.signers[index].get_ready_link().zip(denied_at))
+                .is_some_and(|(link, time)| link.last_message_at > time)
+            {
+                responsive_mask.insert(member);
+            }
+        }
+        [silent_mask, responsive_mask]
     }
 
     fn report_changed_counts(&mut self, now: Duration, request_id: RequestId) {

@@ -88,6 +88,11 @@ impl Latency {
         self.ping_interval
     }
 
+    /// Returns the send time of the oldest unanswered ping.
+    pub fn get_pending_ping_time(&self) -> Option<Duration> {
+        Some(*self.pending_pings.as_ref()?.start())
+    }
+
     pub fn reset_ping_interval(&mut self) {
         self.ping_interval = Duration::ZERO;
     }

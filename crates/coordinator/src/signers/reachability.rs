@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use frostproof_protocol::wire::TrafficClass;
+
 pub use frostproof_flow::SILENCE_TIMEOUT;
 
 #[derive(Default)]
@@ -47,5 +49,28 @@ impl Reachability {
         self.ping_deadline = Some(deadline.min(self.ping_deadline.unwrap_or(deadline)));
         self.last_pinged_index = index;
         Some(index)
+    }
+}
+
+impl super::Signers {
+    /// Does nothing if the signer's last message is recent, or a ping is pending.
+    pub fn ping_if_quiet(&mut self, now: Duration, index: usize) {
+        if self[index].get_ready_link().is_some_and(|link| {
+            link.latency.get_pending_ping_time().is_none()
+                && now >= link.last_message_at + SILENCE_TIMEOUT
+        }) {
+            self.send_ping(now, index);
+        }
+    }
+
+    /// A signer that only withholds its shares has stalled too, but it answers pings.
+    pub fn has_ignored_ping(&self, now: Duration, index: usize) -> bool {
+        let margin = self.get_timeout_margin(TrafficClass::Single);
+        self[index].get_ready_link().is_some_and(|link| {
+            link.latency.get_pending_ping_time().is_some_and(|sent_at| {
+                let timeout = link.latency.get_timeout(margin) + SILENCE_TIMEOUT;
+                now >= sent_at.max(link.last_message_at) + timeout
+            })
+        })
     }
 }

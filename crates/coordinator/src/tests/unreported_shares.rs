@@ -222,3 +222,47 @@ fn retry_of_a_shared_request_waits_for_its_permit_also_across_a_leader_change() 
     send_permit(&mut network);
     network.wait_until_signed();
 }
+
+#[test]
+fn shared_request_continues_under_a_leader_that_sends_no_permits_and_no_dispatch() {
+    let mut network = start_denied_request();
+    network.broadcast_from_gateway(GatewayToCoordinator::Leader { term: 2 });
+    network.run_for(ms(1000));
+    assert_eq!(network.signed_count, 1);
+}
+
+#[test]
+fn report_after_a_denial_tells_silent_from_responsive_members() {
+    let mut network = start_denied_request();
+    network.pause_signer(14);
+    deny_permit(&mut network);
+    network.run_for(ms(2000));
+    let report = (network.gateway_messages.iter().rev())
+        .find_map(|message| match message {
+            CoordinatorToGateway::AttemptReport(report) => Some(report),
+            _ => None,
+        })
+        .unwrap();
+    assert_eq!(report.silent_mask, MemberMask::from_member(14_u8));
+    assert_eq!(report.responsive_mask, MemberMask::from_bits(0x3fff));
+}
+
+fn deny_permit(network: &mut Network) {
+    network.broadcast_from_gateway(GatewayToCoordinator::PermitAttempt {
+        request_id: network.requests[0].dispatch.request_id,
+        serial: 1,
+        member_mask: MemberMask::EMPTY,
+    });
+}
+
+/// Returns a network of honest members, in which request 0 has asked for a permit.
+fn start_denied_request() -> Network {
+    let (mut network, _) = start_network(1);
+    network.set_behavior(0..1, Behavior::Honest);
+    network.broadcast_from_gateway(GatewayToCoordinator::CountsAttempts);
+    deny_permit(&mut network);
+    network.dispatch_request(0, 0);
+    network.run_for(ms(300));
+    assert!(network.list_attempts().is_empty());
+    network
+}

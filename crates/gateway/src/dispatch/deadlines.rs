@@ -139,9 +139,14 @@ impl Dispatcher {
                 let has_untried = (self.coordinators.iter_responsive()).any(|(index, _)| {
                     group.get_share(index).last_tried_at.min(terms_tried_at) < Some(expired_at)
                 });
+                // Coordinators get their permits beyond the count one timeout apart.
+                let permit_timeout =
+                    FULL_TIMEOUT * (self.coordinators.iter_responsive().count() as u32 + 1);
+                let awaits_permit =
+                    now < expired_at + permit_timeout && self.has_withheld_attempt(now, id);
                 if now < expired_at + FULL_TIMEOUT {
                     return self.timers.set(timer, expired_at + FULL_TIMEOUT);
-                } else if has_untried {
+                } else if has_untried || awaits_permit {
                     // Each failure leads here too. The timer covers the loss of that coordinator.
                     return self.timers.set(timer, now + group.breaker.get_backoff());
                 }

@@ -28,6 +28,8 @@ use crate::context::Context;
 
 /// Limits the wait for a permit beyond the count to 80 s.
 const MAX_BACKOFF_EXPONENT: u32 = 4;
+/// For how long a report says which members its sender reaches, and the least time between two queries for that.
+const REACHABILITY_TIMEOUT: Duration = Duration::from_millis(500);
 /// The default credit of eight coordinators.
 const MAX_EARLY_ID_COUNT: usize = 16_384;
 
@@ -45,7 +47,8 @@ pub(super) struct Permits {
 struct Ledger {
     claims: BTreeMap<CoordinatorIndex, Claim>,
     /// When the last permit was sent that exceeded the count.
-    last_excess_at: Duration,
+    last_excess_at: Option<Duration>,
+    last_query_at: Option<Duration>,
     /// Whether an earlier leader may have dispatched the request.
     is_inherited: bool,
 }
@@ -61,6 +64,12 @@ struct Claim {
     /// Since when only unverified claims of others have kept a permit from it.
     denied_since: Option<Duration>,
     excess_count: u32,
+    /// Whether it has had no permit since it was denied one for a set of responsive members.
+    has_untried_set: bool,
+    /// When it got the permit that ended `has_untried_set`.
+    withheld_permit_at: Option<Duration>,
+    /// With the time at which it arrived.
+    last_report: Option<(Duration, AttemptReport)>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -95,6 +104,15 @@ impl Claim {
         !self.candidate_mask.is_empty()
     }
 
+    fn get_recent_report(&self, now: Duration) -> Option<&AttemptReport> {
+        let (time, report) = self.last_report.as_ref()?;
+        (now < *time + REACHABILITY_TIMEOUT).then_some(report)
+    }
+
+    fn get_responsive_mask(&self, now: Duration) -> MemberMask {
+        (self.get_recent_report(now)).map_or(MemberMask::EMPTY, |report| report.responsive_mask)
+    }
+
     fn is_expired(&self, now: Duration) -> bool {
         matches!(self.state, ClaimState::Recalled(time) | ClaimState::Lost(time) if now >= time + FULL_TIMEOUT)
     }
@@ -118,6 +136,8 @@ impl Ledger {
         let now = context.now.monotonic;
         let recent_mask = context.suspects.compute_recent_mask(now, group);
         let convicted_mask = recent_mask | context.suspects.get_accused_mask(group);
+        let responsive_mask = (self.claims.get(&own_index))
+            .map_or(MemberMask::EMPTY, |claim| claim.get_responsive_mask(now));
         let (mut counts, mut failed_counts) = (AttemptCounts::default(), AttemptCounts::default());
         let mut awaited_mask = match coordinators.get_handover_duration(now) {
             _ if !self.is_inherited => MemberMask::EMPTY,
@@ -137,7 +157,14 @@ impl Ledger {
                 ClaimState::Reported | ClaimState::Permitted | ClaimState::Recalled(_)
                     if coordinators.is_working(index) =>
                 {
-                    counts.add_counts(&claim.counts, !convicted_mask, MAX_SPOILED_ATTEMPT_COUNT)
+                    // A member that is silent there and responsive here shows a failed link.
+                    let cut_mask = (claim.get_recent_report(now))
+                        .map_or(MemberMask::EMPTY, |report| {
+                            report.silent_mask & responsive_mask
+                        });
+                    let linked_mask = !(convicted_mask | cut_mask);
+                    counts.add_counts(&claim.counts, linked_mask, MAX_SPOILED_ATTEMPT_COUNT);
+                    failed_counts.add_counts(&claim.counts, cut_mask & !convicted_mask, 1);
                 }
                 _ => failed_counts.add_counts(&claim.counts, !convicted_mask, 1),
             }
@@ -174,6 +201,7 @@ impl Ledger {
         index: CoordinatorIndex,
     ) -> Option<MemberMask> {
         let availability = self.compute_availability(context, coordinators, group, index);
+        let has_recent_excess = self.has_recent_excess(context.now.monotonic);
         let (now, claim) = (context.now.monotonic, self.claims.get_mut(&index)?);
         let [free_mask, excess_mask] =
             [availability.free_mask, availability.excess_mask].map(|mask| {
@@ -184,18 +212,19 @@ impl Ledger {
             claim.denied_since = None;
             return free_mask;
         }
+        let responsive_mask = excess_mask.unwrap_or_default() & claim.get_responsive_mask(now);
+        claim.has_untried_set |= responsive_mask.len() >= group.descriptor.threshold.into();
         let timeout = FULL_TIMEOUT * (1 << claim.excess_count.min(MAX_BACKOFF_EXPONENT));
-        if now
-            < self
-                .last_excess_at
-                .max(*claim.denied_since.get_or_insert(now))
-                + timeout
-        {
+        if now < *claim.denied_since.get_or_insert(now) + timeout || has_recent_excess {
             return None;
         }
         claim.excess_count = claim.excess_count.saturating_add(1);
-        (self.last_excess_at, claim.denied_since) = (now, None);
+        (self.last_excess_at, claim.denied_since) = (Some(now), None);
         excess_mask
+    }
+
+    fn has_recent_excess(&self, now: Duration) -> bool {
+        (self.last_excess_at).is_some_and(|time| now < time + FULL_TIMEOUT)
     }
 }
 
@@ -369,11 +398,53 @@ impl Dispatcher {
         }
         (claim.counts, claim.candidate_mask) = (report.counts, report.candidate_mask);
         claim.state = ClaimState::Reported;
+        claim.last_report = Some((context.now.monotonic, report));
         if self.coordinators[index].may_report_retained {
             // Another coordinator may have been adopted as the only one.
             self.recall_permits(context, id, None);
         }
         self.answer_waiting_coordinators(context, id, Some(index));
+        self.query_claims(context, id, index);
+    }
+
+    /// Asks the other coordinators which members are silent, if only their claims keep the one at
+    /// `own_index` from a set of responsive members.
+    fn query_claims(
+        &mut self,
+        context: &mut Context,
+        request_id: RequestId,
+        own_index: CoordinatorIndex,
+    ) {
+        let now = context.now.monotonic;
+        let ledger = (self.permits.ledgers.get_mut(&request_id)).expect("the ledger is open");
+        let own_claim = &ledger.claims[&own_index];
+        if !(own_claim.is_waiting() && own_claim.has_untried_set)
+            || (ledger.last_query_at).is_some_and(|time| now < time + REACHABILITY_TIMEOUT)
+        {
+            return;
+        }
+        ledger.last_query_at = Some(now);
+        for (&index, claim) in &ledger.claims {
+            if index != own_index && claim.state == ClaimState::Reported && !claim.counts.is_empty()
+            {
+                let message = GatewayToCoordinator::RecallPermits { request_id };
+                context.send_to_coordinator(self.coordinators[index].key, message);
+            }
+        }
+    }
+
+    /// Returns whether unverified claims have kept a coordinator from trying the request, or it has
+    /// only just been let through. Its `Blocked` then says nothing about the group.
+    pub(super) fn has_withheld_attempt(&self, now: Duration, id: RequestId) -> bool {
+        self.permits.ledgers.get(&id).is_some_and(|ledger| {
+            (ledger.claims.iter()).any(|(index, claim)| {
+                self.coordinators.is_working(*index)
+                    && (claim.has_untried_set
+                        || claim
+                            .withheld_permit_at
+                            .is_some_and(|time| now < time + FULL_TIMEOUT))
+            })
+        })
     }
 
     pub(crate) fn handle_third_attempt(
@@ -402,10 +473,15 @@ impl Dispatcher {
         };
         let waiting =
             (self.permits.ledgers[&id].claims.iter()).filter(|(_, claim)| claim.is_waiting());
-        let mut indexes = Vec::from_iter(waiting.map(|(index, _)| *index));
-        // One that returns a permit and asks again goes last.
-        indexes.sort_by_key(|index| Some(*index) == sender_index);
-        for index in indexes {
+        let mut queue = Vec::from_iter(waiting.map(|(index, claim)| (*index, claim.denied_since)));
+        // The longest wait goes first, and one that returns a permit and asks again goes last.
+        queue.sort_by_key(|(index, denied_since)| {
+            (
+                denied_since.unwrap_or(Duration::MAX),
+                Some(*index) == sender_index,
+            )
+        });
+        for (index, _) in queue {
             let ledger = self
                 .permits
                 .ledgers
@@ -455,6 +531,9 @@ impl Dispatcher {
             claim.counts.add_attempt(member_mask);
             (claim.state, claim.candidate_mask) = (ClaimState::Permitted, MemberMask::EMPTY);
             claim.permit_serial = self.permits.serial;
+            if std::mem::take(&mut claim.has_untried_set) {
+                claim.withheld_permit_at = Some(context.now.monotonic);
+            }
         }
         let message = GatewayToCoordinator::PermitAttempt {
             request_id,
@@ -492,7 +571,8 @@ impl Dispatcher {
             });
             Ledger {
                 claims: claims.into_iter().collect(),
-                last_excess_at: Duration::ZERO,
+                last_excess_at: None,
+                last_query_at: None,
                 is_inherited: self.requests[&id].is_inherited,
             }
         })

@@ -26,12 +26,16 @@ struct Scenario {
 
 impl Scenario {
     fn new() -> Self {
+        Self::with_deadline(NO_DEADLINE)
+    }
+
+    fn with_deadline(deadline_unix_ms: u64) -> Self {
         let mut harness = Harness::new();
         for key in harness.coordinators {
             finish_handover(&mut harness, key);
         }
         harness.advance_clock(100);
-        let request_id = harness.submit_request("group-0", "a", NO_DEADLINE);
+        let request_id = harness.submit_request("group-0", "a", deadline_unix_ms);
         let mut coordinators = harness.coordinators.to_vec();
         coordinators.sort_by_key(|key| *key != harness.dispatches[0].0);
         Self {
@@ -86,11 +90,23 @@ impl Scenario {
     }
 
     fn send_report(&mut self, index: usize, masks: &[MemberMask], candidate_mask: MemberMask) {
+        self.send_report_with_links(index, masks, candidate_mask, [MemberMask::EMPTY; 2]);
+    }
+
+    fn send_report_with_links(
+        &mut self,
+        index: usize,
+        masks: &[MemberMask],
+        candidate_mask: MemberMask,
+        [silent_mask, responsive_mask]: [MemberMask; 2],
+    ) {
         let report = AttemptReport {
             request_id: self.request_id,
             serial: u64::MAX,
             counts: AttemptCounts::from_iter(masks.iter().copied()),
             candidate_mask,
+            silent_mask,
+            responsive_mask,
         };
         let message = CoordinatorToGateway::AttemptReport(report);
         (self.harness).send_as_coordinator(self.coordinators[index], message);
@@ -222,6 +238,87 @@ fn false_claim_delays_another_coordinator_by_one_timeout() {
         Some(5)
     );
     assert_eq!(scenario.harness.reader.get_open_case_count(), 0);
+}
+
+#[test]
+fn claim_counts_as_one_if_its_member_is_silent_there_and_responsive_elsewhere() {
+    let empty = MemberMask::EMPTY;
+    for (silent_mask, responsive_mask, is_accused, expected) in [
+        (FIRST_MEMBER, ALL_MEMBERS, false, FIRST_SET),
+        (FIRST_MEMBER, ALL_MEMBERS, true, empty),
+        (FIRST_MEMBER, ALL_MEMBERS & !FIRST_MEMBER, false, empty),
+        (empty, ALL_MEMBERS, false, empty),
+    ] {
+        let mut scenario = Scenario::new();
+        scenario.wait_for_second_dispatch();
+        if is_accused {
+            let round = create_round(&scenario.harness, b"m", 0);
+            submit_transcript(
+                &mut scenario.harness,
+                &round,
+                &round.create_invalid_proof(0),
+            );
+            scenario.harness.advance_clock(6000);
+        }
+        scenario.send_report(0, &[FIRST_MEMBER; 3], empty);
+        scenario.harness.outputs.clear();
+        scenario.send_report_with_links(1, &[], FIRST_SET, [empty, responsive_mask]);
+        let request_id = scenario.request_id;
+        let query = GatewayToCoordinator::RecallPermits { request_id };
+        let query = Output::SendToCoordinator(scenario.coordinators[0], query);
+        assert_eq!(
+            scenario.harness.outputs.contains(&query),
+            responsive_mask == ALL_MEMBERS && !is_accused
+        );
+        scenario.send_report_with_links(0, &[FIRST_MEMBER; 3], empty, [silent_mask, empty]);
+        assert_eq!(scenario.take_permitted_mask(1), expected);
+    }
+}
+
+#[test]
+fn deadline_waits_for_a_coordinator_that_only_claims_have_stopped() {
+    for (responsive_mask, is_postponed) in [(ALL_MEMBERS, true), (MemberMask::EMPTY, false)] {
+        let mut scenario = Scenario::with_deadline(100);
+        scenario.wait_for_second_dispatch();
+        scenario.send_report(0, &[ALL_MEMBERS; 3], MemberMask::EMPTY);
+        scenario.send_report_with_links(1, &[], FIRST_SET, [MemberMask::EMPTY, responsive_mask]);
+        let (harness, id) = (&mut scenario.harness, scenario.request_id);
+        while harness.get_result(id).is_none() && harness.elapsed.as_secs() < 30 {
+            harness.advance_clock(10);
+            while let Some((key, _)) = harness.dispatches.pop_front() {
+                harness.send_as_coordinator(key, CoordinatorToGateway::Unable { request_id: id });
+            }
+        }
+        assert!(harness.get_result(id).is_some());
+        assert_eq!(
+            harness.elapsed.as_secs() >= 15,
+            is_postponed,
+            "{:?}",
+            harness.elapsed
+        );
+    }
+}
+
+#[test]
+fn permit_beyond_the_count_restarts_no_backoff_of_another_coordinator() {
+    let mut scenario = Scenario::new();
+    scenario.wait_for_second_dispatch();
+    assert_eq!(
+        scenario.measure_wait_for_first_set(&[ALL_MEMBERS; 3]),
+        Some(5)
+    );
+    scenario.send_report(1, &[], FIRST_SET);
+    scenario.coordinators.reverse();
+    assert_eq!(
+        scenario.measure_wait_for_first_set(&[ALL_MEMBERS; 3]),
+        Some(5)
+    );
+    scenario.coordinators.reverse();
+    // Six seconds of its backoff of ten have passed.
+    assert_eq!(
+        scenario.measure_wait_for_first_set(&[ALL_MEMBERS; 3]),
+        Some(4)
+    );
 }
 
 #[test]

@@ -95,6 +95,8 @@ fn needed_cheater_spoils_at_most_three_attempts_of_a_request() {
     let summary = run_seeds(0..40, 4, |seed| run_needed_cheater_seed(seed, false)).unwrap();
     assert_eq!(summary.failure_count, 0, "{summary}");
     assert!(summary.counters.0["checked: P4Spoiled"] > 40, "{summary}");
+    let replay = run_seeds(0..40, 2, |seed| run_needed_cheater_seed(seed, false)).unwrap();
+    assert_eq!(replay.trace_hash, summary.trace_hash);
 }
 
 #[test]

@@ -235,6 +235,10 @@ pub struct AttemptReport {
     pub counts: AttemptCounts,
     /// Unless it is empty, the sender waits for a permit for t of these members.
     pub candidate_mask: MemberMask,
+    /// The members that answer nothing on their link to the sender, not even a ping.
+    pub silent_mask: MemberMask,
+    /// The members that the sender has heard since it was last denied a permit.
+    pub responsive_mask: MemberMask,
 }
 
 /// The fields of [`CoordinatorToGateway::Signed`].
