@@ -26,6 +26,7 @@ from frostproof import (
     SignRequest,
 )
 from frostproof._gateways import Gateways
+from frostproof._pipeline import Pipeline
 
 GROUP_KEY = Ed25519PrivateKey.generate()
 REQUEST = SignRequest("group-0", RawStatement(b"release"))
@@ -557,6 +558,31 @@ def test_iterator_passes_a_group_that_cannot_sign_only_if_later_requests_wait(
         [(_, first), (_, last)] = client.sign_in_order([REQUEST] * 2, timeout_seconds=3)
     assert ("cannot sign" if has_coordinator else "status 429") in str(first)
     assert "status 429" in str(last)
+
+
+def test_slow_input_loses_no_request_in_an_outage_of_its_group(monkeypatch):
+    """Each request gets a block, and the group signs once all are submitted."""
+    monkeypatch.setattr("frostproof._pipeline.BACKFILL_POLL_SECONDS", 0)
+    monkeypatch.setattr("frostproof._pipeline._MAX_FILL_SECONDS", 0.001)
+    submissions, has_recovered = threading.Semaphore(0), threading.Event()
+
+    def submit_block(requests, find_stop_cause):
+        if not requests:
+            return []
+        submissions.release()
+        while not has_recovered.wait(0.02):
+            if cause := find_stop_cause(["group-0"]):
+                return [cause]
+        return ["signed"]
+
+    def iterate_requests():
+        for _ in range(100):
+            yield REQUEST
+            assert submissions.acquire(timeout=60)
+        has_recovered.set()
+
+    results = Pipeline(submit_block, lambda _: False).iterate_results(iterate_requests())
+    assert [result for _, result in results] == ["signed"] * 100
 
 
 def test_group_that_is_known_to_be_stalled_shares_no_call_with_others(start_server, monkeypatch):

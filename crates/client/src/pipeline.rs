@@ -4,7 +4,10 @@
 use std::{
     borrow::Borrow,
     collections::BTreeSet,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicU32, Ordering},
+    },
     time::Duration,
 };
 
@@ -13,7 +16,7 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     task::unconstrained,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout_at},
 };
 
 use crate::{
@@ -22,20 +25,39 @@ use crate::{
 };
 
 const MAX_BLOCK_REQUEST_COUNT: usize = 1000;
-/// A block counts once for each of these in its statements.
 const BLOCK_BYTES: usize = 512 << 10;
 /// Keeps 40,000 requests a second in flight at a wait of 0.8 s, as between regions. The gateways pace them.
-const MAX_RUNNING_BLOCK_COUNT: usize = 2 * MAX_PAYLOAD_BYTES / BLOCK_BYTES;
+const MAX_RUNNING_WEIGHT: usize = 2 * MAX_PAYLOAD_BYTES / BLOCK_BYTES * MAX_BLOCK_REQUEST_COUNT;
 /// Finished blocks wait for earlier ones, so this is how far the others may pass a slow one.
-const MAX_BUFFERED_BLOCK_COUNT: usize = 4 * MAX_RUNNING_BLOCK_COUNT;
+const MAX_BUFFERED_WEIGHT: usize = 4 * MAX_RUNNING_WEIGHT;
+/// Beside fewer unfinished blocks, a block takes only the requests that are ready.
+const MAX_IMMEDIATE_BLOCK_COUNT: u32 = 32;
+/// What a block waits for more requests, for each further unfinished one, since each has its own
+/// calls. So a slow input has at most about 230 of them within a timeout of 600 s.
+const FILL_TIME_PER_BLOCK: Duration = Duration::from_millis(30);
 
 type RequestResult = Result<SignedRequest, Error>;
 
 struct Window {
+    /// Both have one permit for each unit of `compute_weight`.
     running_blocks: Arc<Semaphore>,
     buffered_blocks: Arc<Semaphore>,
+    unfinished_block_count: AtomicU32,
     /// The groups that could not sign at the last check, and have signed nothing since.
     stalled_groups: Mutex<BTreeSet<Name>>,
+}
+
+impl Window {
+    fn get_fill_time(&self) -> Duration {
+        let block_count = self.unfinished_block_count.load(Ordering::Relaxed) + 1;
+        FILL_TIME_PER_BLOCK * block_count.saturating_sub(MAX_IMMEDIATE_BLOCK_COUNT)
+    }
+}
+
+/// Returns a block's request count, or more if its statements fill a larger part of a block.
+fn compute_weight(request_count: usize, block_bytes: usize) -> u32 {
+    let size_weight = block_bytes.saturating_mul(MAX_BLOCK_REQUEST_COUNT) / BLOCK_BYTES;
+    request_count.max(size_weight).min(MAX_RUNNING_WEIGHT) as u32
 }
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -58,10 +80,12 @@ impl Client {
         E: Send + Sync + 'static,
     {
         let window = Arc::new(Window {
-            running_blocks: Semaphore::new(MAX_RUNNING_BLOCK_COUNT).into(),
-            buffered_blocks: Semaphore::new(MAX_BUFFERED_BLOCK_COUNT).into(),
+            running_blocks: Semaphore::new(MAX_RUNNING_WEIGHT).into(),
+            buffered_blocks: Semaphore::new(MAX_BUFFERED_WEIGHT).into(),
+            unfinished_block_count: AtomicU32::new(0),
             stalled_groups: Mutex::default(),
         });
+        let blocks = split_into_blocks(requests, window.clone());
         #[expect(
             clippy::async_yields_async,
             reason = "`buffered` awaits the handles together"
@@ -69,16 +93,18 @@ impl Client {
         let start_block = move |(block, block_bytes): (Vec<Result<R, E>>, usize)| {
             let (client, window) = (self.clone(), window.clone());
             async move {
-                let weight = (block_bytes / BLOCK_BYTES).clamp(1, MAX_RUNNING_BLOCK_COUNT) as u32;
+                let weight = compute_weight(block.len(), block_bytes);
                 let buffer_permit = window.buffered_blocks.clone().acquire_many_owned(weight);
                 let buffer_permit = buffer_permit.await;
                 let run_permit = window.running_blocks.clone().acquire_many_owned(weight);
                 let run_permit = run_permit.await.expect("the semaphore is never closed");
+                (window.unfinished_block_count).fetch_add(1, Ordering::Relaxed);
                 let (task, handle) = async move {
                     let requests = Vec::from_iter(block.iter().flatten().map(R::borrow));
                     let results = client
                         .sign_block(&requests, timeout, &window, run_permit)
                         .await;
+                    (window.unfinished_block_count).fetch_sub(1, Ordering::Relaxed);
                     (block, results, buffer_permit)
                 }
                 .remote_handle();
@@ -86,8 +112,8 @@ impl Client {
                 handle
             }
         };
-        (split_into_blocks(requests).then(start_block))
-            .buffered(MAX_BUFFERED_BLOCK_COUNT)
+        (blocks.then(start_block))
+            .buffered(MAX_BUFFERED_WEIGHT)
             .flat_map(|(block, results, _buffer_permit)| {
                 let mut results = results.into_iter();
                 stream::iter(block.into_iter().map(move |entry| {
@@ -194,13 +220,16 @@ impl Client {
     }
 }
 
-/// Yields what is ready together, with the size of its statements. No request waits for the next.
+/// Yields what arrives within the window's fill time together, with the size of its statements.
 fn split_into_blocks<R: Borrow<SignRequest>, E>(
     requests: impl Stream<Item = Result<R, E>>,
+    window: Arc<Window>,
 ) -> impl Stream<Item = (Vec<Result<R, E>>, usize)> {
-    stream::unfold(Box::pin(requests.fuse()), async |mut requests| {
+    let state = (Box::pin(requests.fuse()), window);
+    stream::unfold(state, async |(mut requests, window)| {
         let (mut block, mut block_bytes) = (Vec::new(), 0);
         let mut next_entry = Some(requests.next().await?);
+        let fill_deadline = Instant::now() + window.get_fill_time();
         while let Some(entry) = next_entry.take() {
             block_bytes +=
                 (entry.as_ref()).map_or(0, |request| request.borrow().statement.get_size_bytes());
@@ -208,8 +237,11 @@ fn split_into_blocks<R: Borrow<SignRequest>, E>(
             if block.len() < MAX_BLOCK_REQUEST_COUNT && block_bytes < BLOCK_BYTES {
                 // Tokio's budget would otherwise end each block after 128 reads of a channel.
                 next_entry = unconstrained(requests.next()).now_or_never().flatten();
+                if next_entry.is_none() && Instant::now() < fill_deadline {
+                    next_entry = (timeout_at(fill_deadline, requests.next()).await).unwrap_or(None);
+                }
             }
         }
-        Some(((block, block_bytes), requests))
+        Some(((block, block_bytes), (requests, window)))
     })
 }

@@ -897,6 +897,36 @@ async fn lines_of_a_group_that_is_known_to_be_stalled_share_no_call_with_others(
     }
 }
 
+/// The input is never ready twice in a row, so no block is full.
+#[tokio::test]
+async fn slow_sequence_is_submitted_in_an_outage_in_few_blocks_and_loses_no_request() {
+    const REQUEST_COUNT: usize = 300;
+    let (client, log) = create_client_with_stalled_group(true).await;
+    let requests = stream::iter(0..REQUEST_COUNT).then(async |index| {
+        sleep(Duration::from_millis(1)).await;
+        let mut request = create_request("a");
+        (request.group, request.idempotency_key) = ("stalled".parse().unwrap(), index.to_string());
+        Ok::<_, ()>(request)
+    });
+    let mut results = std::pin::pin!(client.sign_in_order(requests, TIMEOUT));
+    let wait_for_submissions = async {
+        loop {
+            sleep(Duration::from_millis(50)).await;
+            let block_sizes: HashMap<_, _> = (log.lock().unwrap().iter())
+                .filter_map(|call| call.body["requests"].as_array())
+                .map(|items| (items[0]["idempotency_key"].to_string(), items.len()))
+                .collect();
+            if block_sizes.values().sum::<usize>() >= REQUEST_COUNT {
+                return block_sizes.len();
+            }
+        }
+    };
+    tokio::select! {
+        result = results.next() => panic!("{:?}", result.unwrap().unwrap().1),
+        block_count = wait_for_submissions => assert!(block_count < 150, "{block_count}"),
+    }
+}
+
 #[tokio::test]
 async fn endless_sequence_is_read_within_a_window_and_passes_a_group_that_cannot_sign() {
     let (client, _) = create_client_with_stalled_group(true).await;

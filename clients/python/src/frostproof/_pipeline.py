@@ -17,14 +17,16 @@ from ._statements import MAX_PAYLOAD_BYTES
 from ._threads import detach_thread, start_thread
 
 _MAX_BLOCK_REQUEST_COUNT = 1000
-# A block counts once for each of these in its messages.
 _BLOCK_BYTES = 512 * 2**10
-# The gateways pace the requests in flight.
+# Both bounds are in full blocks: see `_Block.get_weight`. The gateways pace the requests in flight.
 MAX_RUNNING_BLOCK_COUNT = MAX_PAYLOAD_BYTES // _BLOCK_BYTES
 # Finished blocks wait for earlier ones, so this is how far the others may pass a slow one.
 _MAX_BUFFERED_BLOCK_COUNT = 4 * MAX_RUNNING_BLOCK_COUNT
 # A block that is not full is submitted this long after its first request.
 _MAX_FILL_SECONDS = 0.5
+# Or that long for each this many unfinished blocks, since each has a thread and a call. So a slow
+# input has at most about 200 of them within a timeout of 600 s.
+_BLOCKS_PER_FILL_PERIOD = 16
 
 RequestResult = RequestStatus | FrostproofError
 
@@ -41,8 +43,9 @@ class _Block:
     closed: threading.Event = field(default_factory=threading.Event)
     lock: threading.Lock = field(default_factory=threading.Lock)
 
-    def get_weight(self) -> int:
-        return max(1, self.size_bytes // _BLOCK_BYTES)
+    def get_weight(self) -> float:
+        """Return the number of full blocks that its requests or its bytes amount to."""
+        return max(len(self.requests) / _MAX_BLOCK_REQUEST_COUNT, self.size_bytes / _BLOCK_BYTES)
 
     def add_request(self, request: SignRequest, size_bytes: int) -> bool:
         """Return `False`, and add nothing, if the block is closed."""
@@ -55,8 +58,8 @@ class _Block:
                 self.closed.set()
             return True
 
-    def wait_until_closed(self) -> None:
-        self.closed.wait(_MAX_FILL_SECONDS)
+    def wait_until_closed(self, fill_seconds: float) -> None:
+        self.closed.wait(fill_seconds)
         with self.lock:
             self.closed.set()
 
@@ -125,8 +128,10 @@ class Pipeline:
     def _start_block(self, request: SignRequest, size_bytes: int) -> None:
         block = _Block()
         block.add_request(request, size_bytes)
+        unfinished_count = sum(not other.results.done() for other in self._blocks)
+        fill_seconds = _MAX_FILL_SECONDS * max(1, unfinished_count / _BLOCKS_PER_FILL_PERIOD)
         self._blocks.append(block)
-        self._start_task(block.results, lambda: self._run_block(block))
+        self._start_task(block.results, lambda: self._run_block(block, fill_seconds))
 
     def _start_task(
         self, future: Future[list[RequestResult]], task: Callable[[], list[RequestResult]]
@@ -140,9 +145,9 @@ class Pipeline:
         self._threads -= {thread for thread in self._threads.copy() if not thread.is_alive()}
         self._threads.add(start_thread(run_task))
 
-    def _run_block(self, block: _Block) -> list[RequestResult]:
+    def _run_block(self, block: _Block, fill_seconds: float) -> list[RequestResult]:
         """Give stalled groups calls of their own, since a call ends only with its long poll."""
-        block.wait_until_closed()
+        block.wait_until_closed(fill_seconds)
         stalled_groups = self._stalled_groups.copy()
         stalled = [request for request in block.requests if request.group in stalled_groups]
         others = [request for request in block.requests if request.group not in stalled_groups]
