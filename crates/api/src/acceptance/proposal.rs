@@ -78,6 +78,8 @@ pub(super) struct ProposalQueue {
     /// Whether commits were short when the lane of large calls was last idle. Its own queue lengthens
     /// the commits of all lanes, which must not pass for a longer path.
     had_short_commits: bool,
+    /// That lane's commits have become long. It drains, and then one proposal measures the path alone.
+    is_probing_path: bool,
 }
 
 /// Requests for one log entry.
@@ -120,6 +122,7 @@ impl ProposalQueue {
         Self {
             lanes: ProposalLane::ALL.map(create_lane),
             had_short_commits: false,
+            is_probing_path: false,
         }
     }
 
@@ -128,6 +131,7 @@ impl ProposalQueue {
         if lane == ProposalLane::LargeCall && requests.is_empty() && window.is_empty() {
             self.had_short_commits =
                 (self.find_least_base()).is_some_and(|base| base < SHORT_COMMIT_DURATION);
+            self.is_probing_path &= self.had_short_commits;
         }
         let cost = compute_cost(request.fields.statement.get_size_bytes());
         (self.lanes[lane as usize].requests).push_back(
@@ -144,7 +148,11 @@ impl ProposalQueue {
     pub fn poll_proposal(&mut self) -> Option<Proposal> {
         let lane = ProposalLane::ALL.into_iter().find(|lane| {
             let LaneQueue { requests, window } = &self.lanes[*lane as usize];
-            !requests.is_empty() && window.has_capacity(self.get_min_window_bytes(*lane))
+            !requests.is_empty()
+                && match *lane == ProposalLane::LargeCall && self.is_probing_path {
+                    true => window.is_empty(),
+                    false => window.has_capacity(self.get_min_window_bytes(*lane)),
+                }
         })?;
         let (mut requests, mut size_bytes) = (Vec::new(), 0);
         while size_bytes < SMALL_BODY_BYTES
@@ -162,12 +170,25 @@ impl ProposalQueue {
     pub fn record_commit(&mut self, permit: &WindowPermit, duration: Duration) {
         // The duration of a large payload is mostly its own transfer.
         if !permit.lane.has_large_payloads() {
-            let max_added_bytes = match self.has_short_window(permit.lane) {
+            let had_short_window = self.has_short_window(permit.lane);
+            let max_added_bytes = match had_short_window {
                 true => WINDOW_BYTES / 4,
                 false => MAX_ADDED_BYTES,
             };
             let window = &mut self.lanes[permit.lane as usize].window;
             window.record_commit(&permit.reservation, duration, max_added_bytes);
+            if had_short_window {
+                self.update_path_probe(&permit.reservation, duration);
+            }
+        }
+    }
+
+    /// Only a commit that had no queue of its lane before it may end the short window.
+    fn update_path_probe(&mut self, reservation: &Reservation, duration: Duration) {
+        if !reservation.is_first {
+            self.is_probing_path |= !self.has_short_window(ProposalLane::LargeCall);
+        } else if std::mem::take(&mut self.is_probing_path) {
+            self.had_short_commits = duration < SHORT_COMMIT_DURATION;
         }
     }
 
@@ -183,7 +204,9 @@ impl ProposalQueue {
         // An idle lane keeps its short duration after the leader has moved away.
         lane == ProposalLane::LargeCall
             && self.had_short_commits
-            && self.lanes[lane as usize].window.get_base_duration() < Some(LONG_COMMIT_DURATION)
+            && (self.is_probing_path
+                || self.lanes[lane as usize].window.get_base_duration()
+                    < Some(LONG_COMMIT_DURATION))
     }
 
     fn get_min_window_bytes(&self, lane: ProposalLane) -> usize {

@@ -29,8 +29,10 @@ struct Harness {
     is_timer_set: bool,
     look_up_count: usize,
     commit_duration: Duration,
-    /// What each other proposal in the log adds to a commit.
+    /// What each earlier proposal that is still in the log adds to a commit.
     queue_time: Duration,
+    /// What is added to each of the next commits.
+    queue_delays: VecDeque<Duration>,
     max_proposed_count: usize,
     pauses: Vec<Duration>,
     answers: Vec<Option<Answer>>,
@@ -69,6 +71,7 @@ impl Harness {
             look_up_count: 0,
             commit_duration: COMMIT_DURATION,
             queue_time: Duration::ZERO,
+            queue_delays: VecDeque::new(),
             max_proposed_count: 0,
             pauses: Vec::new(),
             answers: Vec::new(),
@@ -141,9 +144,15 @@ impl Harness {
                     assert!(self.answers[call].replace(answers.remove(0)).is_none())
                 }
                 Output::SetTimer(_) => assert!(!mem::replace(&mut self.is_timer_set, true)),
-                Output::Propose(proposal) => self.proposals.push_back(
-                    proposal.authorize_requests(&self.authorizer, &self.store.get_reader()),
-                ),
+                Output::Propose(proposal) => {
+                    if !self.queue_time.is_zero() {
+                        let delay = self.queue_time * self.proposals.len() as u32;
+                        self.queue_delays.push_back(delay);
+                    }
+                    self.proposals.push_back(
+                        proposal.authorize_requests(&self.authorizer, &self.store.get_reader()),
+                    )
+                }
                 Output::Pause(duration, permit) => {
                     self.pauses.push(duration);
                     self.acceptor.release_permit(permit);
@@ -173,7 +182,7 @@ impl Harness {
                         responses,
                         is_applied: true,
                     }),
-                    self.commit_duration + self.queue_time * self.proposals.len() as u32,
+                    self.commit_duration + self.queue_delays.pop_front().unwrap_or_default(),
                 );
             } else if let Some(look_up) = self.look_ups.pop_front() {
                 self.look_up_count += 1;
@@ -508,7 +517,7 @@ fn release_enters_the_log_in_smaller_parts_if_commits_are_short() {
 
 #[test]
 fn long_release_keeps_a_short_queue_in_the_log() {
-    for queue_time_ms in [0, 1] {
+    for queue_time_ms in [0, 1, 2, 5, 20] {
         let mut harness = Harness::new(AdmissionLimits::default());
         harness.commit_duration = Duration::from_millis(4);
         harness.submit_request(CallSize::Small, 0, "single", 100);
@@ -522,6 +531,23 @@ fn long_release_keeps_a_short_queue_in_the_log() {
         let request_count = harness.max_proposed_count;
         assert!(request_count <= 36, "{request_count} at {queue_time_ms} ms");
     }
+}
+
+#[test]
+fn release_leaves_the_short_window_if_the_leader_moves_away() {
+    let mut harness = Harness::new(AdmissionLimits::default());
+    harness.commit_duration = Duration::from_millis(4);
+    harness.submit_request(CallSize::Small, 0, "single", 100);
+    harness.run_until_idle();
+    for key in 0..1000 {
+        harness.submit_request(CallSize::Large, 1, key, 16 << 10);
+    }
+    // The first commit is still short.
+    harness.queue_delays.push_back(Duration::ZERO);
+    (harness.queue_delays).extend([Duration::from_millis(140); 1000]);
+    harness.run_until_idle();
+    let request_count = harness.max_proposed_count;
+    assert!(request_count > 128, "{request_count}");
 }
 
 #[test]

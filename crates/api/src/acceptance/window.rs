@@ -28,6 +28,8 @@ pub(super) struct Reservation {
     size_bytes: usize,
     /// Whether the window had its minimum size, and so caused no queue of its own.
     is_from_minimum: bool,
+    /// Whether the window was empty, so that no proposal of its lane preceded this one in the log.
+    pub is_first: bool,
 }
 
 impl Window {
@@ -44,10 +46,12 @@ impl Window {
     }
 
     pub fn reserve_bytes(&mut self, size_bytes: usize) -> Reservation {
+        let is_first = self.is_empty();
         self.proposed_bytes += size_bytes;
         Reservation {
             size_bytes,
             is_from_minimum: self.added_bytes == 0,
+            is_first,
         }
     }
 
