@@ -15,7 +15,8 @@ Only the chosen ones were built.
 | What a permit covers | A request, until its result | A stalled group's requests would stay unsubmitted, although the cluster admits 12,000. |
 | | **One call, with separate limits for submissions, repetitions after a 429, polls and key look-ups** | Chosen. While half of the permits are held, a submission asks for no long poll, so its permit returns after the commit. At first only one that had queued did so. The long polls of thousands of light groups then held all permits, and the busy groups' excess timed out unsent, without a 429. |
 | Which queued submission is next | The oldest | Under lasting overload each would be sent just before its timeout. |
-| | **The newest** | Chosen. A finite burst ends at the same time in either order. Polls go oldest first. |
+| | The newest | Chosen at first. It [starved the oldest calls of a closed loop](../bugs/newest-first-starved-a-closed-loop.md). |
+| | **The newest, only while the queue would take half of the timeout** | Chosen. Polls go oldest first. |
 | The excess | An error at once | It would break a program that starts a large burst and relies on the retries. |
 | | **It waits, without a timer or a probe** | Chosen. |
 | Streams | One connection and fewer calls than 4,096 | Proxies allow 100 to 128. |

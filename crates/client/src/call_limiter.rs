@@ -4,25 +4,18 @@
 //! shares, one alone gets half, and a call waits only for calls of its own owner.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::HashMap,
     sync::{Mutex, MutexGuard},
 };
 
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
-/// Which of an owner's waiting calls gets the next permit.
-#[derive(Clone, Copy)]
-pub(crate) enum Order {
-    OldestFirst,
-    /// For calls that may arrive faster than they end. The oldest would have no time left to finish.
-    NewestFirst,
-}
+use crate::wait_queue::WaitQueue;
 
 pub(crate) struct CallLimiter {
     max_count: usize,
     /// What each owner may hold even beyond `max_count`. At least 1.
     min_owner_count: usize,
-    order: Order,
     state: Mutex<State>,
 }
 
@@ -36,8 +29,7 @@ struct State {
 #[derive(Default)]
 struct Owner {
     held_count: usize,
-    /// Oldest first. Some may be cancelled.
-    waiters: VecDeque<oneshot::Sender<()>>,
+    waiters: WaitQueue,
 }
 
 pub(crate) struct Permit<'a> {
@@ -48,17 +40,35 @@ pub(crate) struct Permit<'a> {
 }
 
 impl CallLimiter {
-    pub fn new(max_count: usize, min_owner_count: usize, order: Order) -> Self {
+    pub fn new(max_count: usize, min_owner_count: usize) -> Self {
         Self {
             max_count,
             min_owner_count,
-            order,
             state: Mutex::default(),
         }
     }
 
+    /// An owner's calls get their permits in the order of their arrival.
     pub async fn acquire_permit<'a>(&'a self, owner: &'a str) -> Permit<'a> {
-        let receiver = self.add_call(owner);
+        self.wait_for_permit(owner, None).await
+    }
+
+    /// For calls that may arrive faster than they end. Under overload, later ones pass this one. The
+    /// caller cancels it at `deadline`.
+    pub async fn acquire_permit_before<'a>(
+        &'a self,
+        owner: &'a str,
+        deadline: Instant,
+    ) -> Permit<'a> {
+        self.wait_for_permit(owner, Some(deadline)).await
+    }
+
+    async fn wait_for_permit<'a>(
+        &'a self,
+        owner: &'a str,
+        deadline: Option<Instant>,
+    ) -> Permit<'a> {
+        let receiver = self.add_call(owner, deadline);
         let mut permit = Permit {
             limiter: self,
             owner,
@@ -72,16 +82,15 @@ impl CallLimiter {
     }
 
     /// Returns `None` if the call has its permit at once.
-    fn add_call(&self, owner: &str) -> Option<oneshot::Receiver<()>> {
+    fn add_call(&self, owner: &str, deadline: Option<Instant>) -> Option<oneshot::Receiver<()>> {
         let State { held_count, owners } = &mut *self.lock_state();
         let owner = owners.entry(owner.to_owned()).or_default();
         if self.has_capacity(*held_count, owner) {
             (*held_count, owner.held_count) = (*held_count + 1, owner.held_count + 1);
             return None;
         }
-        while (owner.waiters.pop_front_if(|waiter| waiter.is_closed())).is_some() {}
         let (sender, receiver) = oneshot::channel();
-        owner.waiters.push_back(sender);
+        owner.waiters.push_waiter(sender, deadline);
         Some(receiver)
     }
 
@@ -111,10 +120,7 @@ impl Drop for Permit<'_> {
         let owner = (owners.get_mut(self.owner)).expect("the owner holds this permit");
         (*held_count, owner.held_count) = (*held_count - 1, owner.held_count - 1);
         while self.limiter.has_capacity(*held_count, owner)
-            && let Some(waiter) = match self.limiter.order {
-                Order::OldestFirst => owner.waiters.pop_front(),
-                Order::NewestFirst => owner.waiters.pop_back(),
-            }
+            && let Some(waiter) = owner.waiters.pop_waiter()
         {
             if waiter.send(()).is_ok() {
                 (*held_count, owner.held_count) = (*held_count + 1, owner.held_count + 1);
@@ -128,13 +134,19 @@ impl Drop for Permit<'_> {
 
 #[cfg(test)]
 mod tests {
-    use futures::{FutureExt, poll};
+    use std::time::Duration;
+
+    use futures::{
+        FutureExt, StreamExt, poll,
+        stream::{FuturesOrdered, FuturesUnordered},
+    };
+    use tokio::time::{sleep, timeout};
 
     use super::*;
 
     #[test]
     fn each_owner_gets_half_of_the_free_permits_and_at_least_one() {
-        let (limiter, mut permits) = (CallLimiter::new(8, 1, Order::OldestFirst), Vec::new());
+        let (limiter, mut permits) = (CallLimiter::new(8, 1), Vec::new());
         let counts = ["a", "b", "c", "d", "e"].map(|owner| {
             let previous_count = permits.len();
             permits.extend(std::iter::from_fn(|| {
@@ -153,19 +165,84 @@ mod tests {
 
     #[tokio::test]
     async fn permit_passes_in_order_over_cancelled_calls() {
-        for (order, expected_index) in [(Order::OldestFirst, 0), (Order::NewestFirst, 1)] {
-            let limiter = CallLimiter::new(1, 1, order);
-            let permit = limiter.acquire_permit("a").await;
-            let mut calls = Vec::from_iter((0..6).map(|_| Box::pin(limiter.acquire_permit("a"))));
-            for call in &mut calls {
-                assert!(poll!(call).is_pending());
+        let limiter = CallLimiter::new(1, 1);
+        let permit = limiter.acquire_permit("a").await;
+        let mut calls = Vec::from_iter((0..6).map(|_| Box::pin(limiter.acquire_permit("a"))));
+        for call in &mut calls {
+            assert!(poll!(call).is_pending());
+        }
+        // The outer two are cancelled before they get the permit, and one of the next two after.
+        drop((calls.pop(), calls.remove(0)));
+        drop(permit);
+        drop((calls.pop(), calls.remove(0)));
+        assert!(poll!(&mut calls[1]).is_pending());
+        assert!(poll!(&mut calls[0]).is_ready());
+    }
+
+    const CALL_DURATION: Duration = Duration::from_millis(10);
+    const TIMEOUT: Duration = Duration::from_secs(10);
+
+    /// Returns how long the call waited for its permit, or `None` after its timeout.
+    async fn run_call(limiter: &CallLimiter) -> Option<Duration> {
+        let started_at = Instant::now();
+        let permit = limiter.acquire_permit_before("a", started_at + TIMEOUT);
+        let _permit = timeout(TIMEOUT, permit).await.ok()?;
+        let wait_time = started_at.elapsed();
+        sleep(CALL_DURATION).await;
+        Some(wait_time)
+    }
+
+    /// Returns when each call that timed out did so. No permit is free during the outage.
+    async fn run_closed_loop(caller_count: usize, outage: Duration) -> Vec<Duration> {
+        let (limiter, started_at) = (&CallLimiter::new(1, 1), Instant::now());
+        let permit = limiter.acquire_permit("a").await;
+        let callers = FuturesUnordered::from_iter((0..caller_count).map(async |_| {
+            let mut failure_times = Vec::new();
+            while started_at.elapsed() < 6 * TIMEOUT {
+                if run_call(limiter).await.is_none() {
+                    failure_times.push(started_at.elapsed());
+                }
             }
-            // The outer two are cancelled before they get the permit, and one of the next two after.
-            drop((calls.pop(), calls.remove(0)));
+            failure_times
+        }));
+        let end_outage = async move {
+            sleep(outage).await;
             drop(permit);
-            drop((calls.pop(), calls.remove(0)));
-            assert!(poll!(&mut calls[1 - expected_index]).is_pending());
-            assert!(poll!(&mut calls[expected_index]).is_ready());
+        };
+        tokio::join!(callers.concat(), end_outage).0
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn closed_loop_starves_no_call() {
+        for (caller_count, outage) in [(3, 0), (400, 0), (100, 6)] {
+            let failure_times = run_closed_loop(caller_count, Duration::from_secs(outage)).await;
+            assert_eq!(failure_times.len(), 0, "{caller_count} callers");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn closed_loop_recovers_from_an_outage_that_exceeds_the_timeout() {
+        let failure_times = run_closed_loop(400, Duration::from_secs(19)).await;
+        let last_time = failure_times.into_iter().max().unwrap();
+        assert!(last_time < 3 * TIMEOUT, "{last_time:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn lasting_overload_leaves_served_calls_time_to_finish() {
+        for (interval_ms, max_wait_time) in [(8, TIMEOUT / 2), (4, 2 * CALL_DURATION)] {
+            let (limiter, interval) = (&CallLimiter::new(1, 1), Duration::from_millis(interval_ms));
+            let call_count = 60_000 / interval_ms as u32;
+            let calls = FuturesOrdered::from_iter((0..call_count).map(async |index| {
+                sleep(interval * index).await;
+                run_call(limiter).await
+            }));
+            let wait_times: Vec<_> = calls.collect().await;
+            // The calls of the 40th to the 50th second.
+            let count = wait_times.len() / 6;
+            let served = Vec::from_iter(wait_times[4 * count..5 * count].iter().flatten());
+            assert!(served.len() > 800, "{} at {interval:?}", served.len());
+            let wait_time = served.into_iter().max().unwrap();
+            assert!(*wait_time <= max_wait_time, "{wait_time:?} at {interval:?}");
         }
     }
 }

@@ -3,7 +3,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use crate::call_limiter::{CallLimiter, Order};
+use crate::call_limiter::CallLimiter;
 
 /// The owner of the calls that belong to no single group. No group has this name.
 pub(crate) const SHARED_OWNER: &str = "";
@@ -31,12 +31,12 @@ impl CallLimits {
     pub fn new(gateway_count: usize) -> Self {
         Self {
             // One core handles this many calls well within the response timeout.
-            submissions: CallLimiter::new(4096, 4, Order::NewestFirst),
-            polls: CallLimiter::new(4096, 4, Order::OldestFirst),
+            submissions: CallLimiter::new(4096, 4),
+            polls: CallLimiter::new(4096, 4),
             // Each is repeated at most once for each `Retry-After`, which is a second.
-            throttled_submissions: CallLimiter::new(1024, 1, Order::NewestFirst),
-            key_lookups: CallLimiter::new(64, 1, Order::OldestFirst),
-            uploads: CallLimiter::new(8, 1, Order::OldestFirst),
+            throttled_submissions: CallLimiter::new(1024, 1),
+            key_lookups: CallLimiter::new(64, 1),
+            uploads: CallLimiter::new(8, 1),
             unanswered_bytes: AtomicUsize::new(0),
             gateway_count,
         }

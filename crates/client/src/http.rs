@@ -380,7 +380,11 @@ impl Gateways {
         failures: &Mutex<Failures>,
     ) -> Result<Response, Error> {
         let mut permit = match &call.group {
-            Some(group) => Some(self.limits.submissions.acquire_permit(group).await),
+            Some(group) => Some(
+                (self.limits.submissions)
+                    .acquire_permit_before(group, deadline)
+                    .await,
+            ),
             None => None,
         };
         let mut backoff = None;
@@ -402,7 +406,7 @@ impl Gateways {
                 permit = Some(
                     self.limits
                         .throttled_submissions
-                        .acquire_permit(group)
+                        .acquire_permit_before(group, deadline)
                         .await,
                 );
             }

@@ -49,6 +49,7 @@ mod responses;
 mod retention;
 mod signing;
 mod tls;
+mod wait_queue;
 
 use std::{collections::HashMap, sync::Mutex, time::Duration};
 
