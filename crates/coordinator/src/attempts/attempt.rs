@@ -54,11 +54,16 @@ impl Slot {
         if attempt.class == TrafficClass::Release && signers.is_unresponsive(self.signer_index) {
             return self.timeout;
         }
-        let share_offset = (signers[self.signer_index].get_ready_link())
-            .and_then(|link| link.last_share_at.checked_sub(attempt.sent_at));
+        let link = signers[self.signer_index].get_ready_link();
+        let share_offset = link.and_then(|link| link.last_share_at.checked_sub(attempt.sent_at));
         let margin = signers.get_extended_margin(attempt.class);
         let min_timeout = self.base_timeout + margin;
         let max_timeout = min_timeout + margin * self.preceding_round_count;
+        let turn_timeout = (link.filter(|_| self.is_sample && attempt.uses_liveness_checks()))
+            .and_then(|link| link.get_turn_allowance(signers.coordinator_count))
+            .map(|allowance| {
+                (share_offset.unwrap_or_default().min(max_timeout)).max(self.latency) + allowance
+            });
         let (min_timeout, margin) = (self.straggler_allowance)
             .map_or((min_timeout, margin), |allowance| {
                 (Duration::ZERO, allowance)
@@ -67,6 +72,7 @@ impl Slot {
             .map_or(min_timeout, |offset| {
                 (offset + SILENCE_TIMEOUT + margin).clamp(min_timeout, max_timeout)
             })
+            .max(turn_timeout.unwrap_or_default())
             .max(self.timeout)
     }
 }
@@ -128,6 +134,11 @@ impl Attempt {
         self.slots
             .iter()
             .filter(move |slot| mask.contains(slot.member))
+    }
+
+    /// Returns whether pings tell a paused member from a busy one. They would wait behind a large package.
+    pub fn uses_liveness_checks(&self) -> bool {
+        self.class == TrafficClass::Release && self.cost <= LARGE_PACKAGE_COST
     }
 
     /// Returns the pending members whose timeout has not been handled.

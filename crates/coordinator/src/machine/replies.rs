@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use frostproof_protocol::{
     MemberIndex, MemberMask, PublicKey, Signature,
-    wire::{CoordinatorToGateway, RoundOutcome, RoundReply, SignerToCoordinator, TrafficClass},
+    wire::{CoordinatorToGateway, RoundOutcome, RoundReply, SignerToCoordinator},
 };
 
 use super::Coordinator;
@@ -172,16 +172,13 @@ impl Coordinator {
         }
         for member in timed_out_mask.iter() {
             let attempt = &mut self.attempts[round_counter];
-            let is_release = attempt.class == TrafficClass::Release;
+            let uses_liveness_checks = attempt.uses_liveness_checks();
             let mut timeout =
                 (attempt.get_slot(member)).compute_extended_timeout(attempt, &self.signers);
             let (sent_at, slot) = (attempt.sent_at, attempt.get_slot_mut(member));
             let signer_index = slot.signer_index;
-            if is_release
-                && slot.straggler_allowance.is_some()
-                && now < sent_at + timeout
-                && let Some(time) = self.signers.check_liveness(now, signer_index)
-            {
+            if uses_liveness_checks && now < sent_at + timeout {
+                let time = self.signers.check_liveness(now, signer_index);
                 timeout = timeout.min(time.max(now) - sent_at);
             }
             slot.timeout = timeout;
@@ -194,6 +191,8 @@ impl Coordinator {
             if self.signers.has_stalled(now, signer_index)
                 || self.signers.is_unresponsive(signer_index)
             {
+                // Otherwise a margin that has risen would postpone the retries of those packages.
+                self.signers[signer_index].get_link_mut().is_unresponsive |= uses_liveness_checks;
                 for other_counter in self.signers[signer_index].list_pending_rounds() {
                     // One lost packet causes such a stall, which is not worth a second large transfer.
                     if self.attempts[other_counter].cost <= LARGE_PACKAGE_COST {

@@ -583,6 +583,9 @@ impl Coordinator {
             timer_deadline: None,
         });
         let commitments = mask.iter().map(|member| {
+            if class == TrafficClass::Release {
+                (self.signers).ping_before_release(now, group.get_signer_index(member));
+            }
             let link = self.signers[group.get_signer_index(member)].get_link_mut();
             link.add_round(now, round_counter, class, cost);
             (

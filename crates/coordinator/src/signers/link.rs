@@ -9,7 +9,7 @@ use frostproof_flow::{Cost, ROUND_COST, SizeClass};
 use frostproof_protocol::wire::{MAX_POOL_SIZE, TrafficClass};
 
 use super::{
-    MAX_INITIAL_POOL_SIZE,
+    MAX_INITIAL_POOL_SIZE, SILENCE_TIMEOUT,
     latency::Latency,
     pool::{Pool, RESERVE_SIZE},
     release_queue::{ReleaseQueue, scale_round_time},
@@ -23,6 +23,10 @@ pub const SERVICE_TIME: Duration = Duration::from_micros(300);
 const QUEUE_TIME_FACTOR: u32 = 6;
 /// The time for each round of one coordinator, until a release has shown it.
 pub const DEFAULT_ROUND_TIME: Duration = SERVICE_TIME.saturating_mul(QUEUE_TIME_FACTOR / 2);
+/// A signer serves up to this many rounds of one coordinator, and then the next coordinator.
+const TURN_COST: Cost = 64 * ROUND_COST;
+/// A turn may take this multiple of its service time, since members of a group may share a machine.
+const TURN_TIME_FACTOR: u32 = 2;
 /// With one more package of the largest size, this fits the send queue of a link.
 const WINDOW: Cost = 20 << 20;
 /// So many windows of unanswered packages stay within what a signer admits from one coordinator.
@@ -191,6 +195,15 @@ impl Link {
     pub fn get_queue_allowance(&self, class: TrafficClass, added_cost: Cost) -> Duration {
         QUEUE_TIME_FACTOR * self.get_queue_time(class, added_cost)
             + SERVICE_TIME * self.pool.get_requested_count() as u32
+    }
+
+    /// Returns how long a running signer may send no share of a release, because it serves the other
+    /// coordinators' turns. Returns `None` if no message has shown that it ran when the release started.
+    pub fn get_turn_allowance(&self, coordinator_count: u32) -> Option<Duration> {
+        let cost = self.pending_costs[TrafficClass::Release as usize].min(TURN_COST);
+        (self.last_message_at + SILENCE_TIMEOUT > self.release_queue.started_at).then(|| {
+            TURN_TIME_FACTOR * coordinator_count.saturating_sub(1) * estimate_service_time(cost)
+        })
     }
 
     /// Records a share that took `latency`, behind `preceding_round_count` others.

@@ -61,6 +61,7 @@ enum Timer {
 
 pub struct Signers {
     pub stall_risk: StallRisk,
+    pub coordinator_count: u32,
     signers: Vec<Signer>,
     indices: HashMap<PublicKey, usize>,
     ready_count: u32,
@@ -97,6 +98,7 @@ impl Signers {
     pub fn new(config: SchedulingConfig, rng: StdRng) -> Self {
         Self {
             stall_risk: StallRisk::default(),
+            coordinator_count: 0,
             signers: Vec::new(),
             indices: HashMap::new(),
             ready_count: 0,
@@ -115,6 +117,7 @@ impl Signers {
 
     /// Adds the manifest's new signers. Existing indices stay valid.
     pub fn index_manifest(&mut self, manifest: &Manifest) {
+        self.coordinator_count = manifest.get_document().coordinators.len() as u32;
         for entry in &manifest.get_document().signers {
             self.indices.entry(entry.key).or_insert_with(|| {
                 self.signers.push(Signer::new(entry.key));
@@ -382,8 +385,7 @@ impl Signers {
 
     /// Pings a quiet signer whose shares are due, since a busy one answers that at once and a paused one
     /// does not. Returns when to call again, which is not after `now` if the signer has not answered.
-    /// Returns `None` if the ping would take longer than the silence that shows a pause anyway.
-    pub fn check_liveness(&mut self, now: Duration, index: usize) -> Option<Duration> {
+    pub fn check_liveness(&mut self, now: Duration, index: usize) -> Duration {
         let margin = self.get_timeout_margin(TrafficClass::Single);
         let link = self[index].get_link_mut();
         let (ping_at, timeout) = (
@@ -392,17 +394,23 @@ impl Signers {
         );
         if let Some(deadline) = link.liveness_deadline {
             link.is_unresponsive = deadline <= now;
-            return Some(deadline);
-        }
-        if margin + timeout >= SILENCE_TIMEOUT {
-            return None;
+            return deadline;
         }
         if now < ping_at {
-            return Some(ping_at);
+            return ping_at;
         }
         link.liveness_deadline = Some(now + timeout);
         self.send_ping(now, index);
-        Some(now + timeout)
+        now + timeout
+    }
+
+    /// Pings a quiet signer before its first round of a release. The pong precedes its queue, so
+    /// it shows early that the signer had not paused.
+    pub fn ping_before_release(&mut self, now: Duration, index: usize) {
+        let link = self[index].get_link_mut();
+        if link.release_queue.is_empty() && now >= link.last_message_at + SILENCE_TIMEOUT {
+            self.send_ping(now, index);
+        }
     }
 
     pub fn is_unresponsive(&self, index: usize) -> bool {

@@ -19,6 +19,8 @@ const MAX_MEASURED_COST: Cost = 8 * MIN_MEASURED_COST;
 pub struct ReleaseQueue {
     /// The start time and the cost of the pending rounds, oldest first. Those of one time share an entry.
     batches: VecDeque<(Duration, Cost)>,
+    /// When a round last found no other pending.
+    pub started_at: Duration,
     last_share_at: Duration,
     /// The time for which a share was due, and the cost of the rounds that were answered in it.
     busy_time: Duration,
@@ -39,10 +41,17 @@ impl ReleaseQueue {
         if !self.is_current(now) {
             (self.busy_time, self.served_cost) = Default::default();
         }
+        if self.is_empty() {
+            self.started_at = now;
+        }
         match self.batches.back_mut() {
             Some((started_at, batch_cost)) if *started_at == now => *batch_cost += cost,
             _ => self.batches.push_back((now, cost)),
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
     }
 
     /// Assumes that rounds end in the order of their starts.

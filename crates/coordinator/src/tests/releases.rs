@@ -19,9 +19,21 @@ fn create_config() -> SchedulingConfig {
     }
 }
 
-/// Members 0 to 4 are near.
 fn start_model() -> Network {
-    let mut network = Network::with_groups(create_config(), 1, 15, Cryptography::Modelled);
+    start_model_with_coordinators(1)
+}
+
+/// Members 0 to 4 are near.
+fn start_model_with_coordinators(coordinator_count: usize) -> Network {
+    let options = DealerOptions {
+        group_count: 1,
+        signer_count: 15,
+        coordinator_count,
+        ..DealerOptions::default()
+    };
+    let deployment = Deployment::generate(&options).unwrap();
+    let mut network =
+        Network::with_deployment(create_config(), &deployment, Cryptography::Modelled, 1);
     network.has_worker_threads = true;
     network.set_round_trip(0..5, ms(1));
     network.start();
@@ -54,8 +66,8 @@ fn release_waits_less_than_a_round_trip_for_a_near_member_that_withholds_commitm
 /// One coordinator's part of a release arrives in four batches, at members of three speeds.
 #[test]
 fn member_that_fails_at_any_time_costs_a_release_no_backoff() {
-    for seed in 0..300 {
-        let mut network = start_model();
+    for seed in 0..400 {
+        let mut network = start_model_with_coordinators(if seed < 300 { 1 } else { 6 });
         network.rng = StdRng::seed_from_u64(seed);
         for signer in &mut network.signers {
             let factor = [1, 1, 1, 2, 2, 3][network.rng.random_range(0..6)];
@@ -137,4 +149,16 @@ fn slow_member_signs_less_of_a_release_through_several_coordinators() {
     // The members together need 0.52 s, and the distant ones a round trip more.
     let duration = network.now - started_at;
     assert!(duration < ms(800), "{duration:?}");
+}
+
+#[test]
+fn members_that_serve_other_coordinators_first_are_not_replaced() {
+    for signer_index in [0, 5] {
+        let mut network = start_model_with_coordinators(6);
+        network.signers[signer_index].busy_until = network.now + ms(140);
+        network.submit_batch(0, TrafficClass::Release, 96);
+        network.wait_until_signed();
+        assert!(network.signers[signer_index].package_count > 0);
+        assert_eq!(network.list_attempts().len(), 96, "signer {signer_index}");
+    }
 }
