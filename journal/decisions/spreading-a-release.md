@@ -40,6 +40,30 @@ Three setups gave the figures. Triples are half, 90% and the last, in ms from th
 
 With the first five, the median release on the machines went from 330 to 247 ms, and 10,000 packages from 2,116 to 1,945.
 
+## Retries for members that were only busy
+
+On the machines, two releases without a fault then took 1.50 and 1.62 attempts for each package. The guess was that the ping waited behind the member's work. The trace showed that the awaited members had sent that coordinator no share for 100 to 160 ms, while they served the others' turns, and a pong could never lengthen a timeout.
+Such retries also selected a member that had just paused, which caused the third attempts of another release. One request of it waited until 457 ms, probably because a risen margin explained a member that no ping had tested.
+
+Now a quiet member is pinged before its first package. If it answers, it may send no share for twice the service time of the other coordinators' turns. Every overdue member of a release is pinged again, and one that has stalled counts as unresponsive.
+
+| setup | before | after |
+| --- | --- | --- |
+| Tunnel, 14 releases of 500: retries, and the median | 1,243, 197 ms | 187, 206 ms |
+| Tunnel, 3 releases of 10,000 | 882, 1,807 ms | 104, 1,799 ms |
+| Tunnel, 5% of the signers paused, 20 releases: retries, median and slowest | 3,055, 229, 496 ms | 2,214, 288, 519 ms |
+| The same, 30 releases | 4,784, 229, 739 ms | 2,440, 214, 477 ms |
+| Model with turns, no fault: attempts for each package, and the median | 1.75, 200 ms | 1.21, 200 ms |
+| Model, a distant member paused before the release: median and slowest | 278, 360 ms | 238, 324 ms |
+| Model, a distant member pauses during it | 270, 409 ms | 265, 467 ms |
+| Model, a near member answers pings and withholds shares | 223, 296 ms | 287, 388 ms |
+| Model, a distant member does so | 279, 370 ms | 336, 467 ms |
+
+The tunnel's earlier build was a few commits older. **The retries were not what set a release's time:** the change saves attempts, and the medians differ by less than two runs do.
+It costs about 60 ms where a member that is not yet demoted withholds its shares, since nothing tells that one from a busy one. A group is far more often busy than that.
+A fixed allowance of up to 165 ms failed the test of a withholding member with one coordinator, where there are no turns. With six, that test's bound of 230 ms does not hold.
+Only counting a stalled member as unresponsive gave 4,447 retries, 237 and 471 ms in the run of 30.
+
 ## Rejected, by arithmetic
 
 | option | why |
@@ -48,6 +72,7 @@ With the first five, the median release on the machines went from 330 to 247 ms,
 | Batches of 8 or 16, for a finer balance | About 5 ms for members that share a machine. But each is a packet in each direction, and the congestion window counts packets. |
 | Hold back a third of a release until the near members have shown their rates | It gains only where three near members share a machine, and costs the other releases 5 to 10 ms. |
 | Ping every member when a release starts | It helps only if a near member has paused in the last few hundred ms, in under 2% of the releases. |
+| A more cautious prior, so that near members sign less | For 5,000 random groups on the machines' placement, at 0.15 and 0.2 ms for a share, the last share's mean time is 191 and 228 ms now, 193 and 225 with 440 packages for a near member, and 202 and 234 with an even split. Distant members share machines too. |
 | Twice the others' queueing | A distant member that withholds its shares would cost 30 to 50 ms more. |
 
 ## What stands in the way
