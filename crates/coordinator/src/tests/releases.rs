@@ -162,3 +162,18 @@ fn members_that_serve_other_coordinators_first_are_not_replaced() {
         assert_eq!(network.list_attempts().len(), 96, "signer {signer_index}");
     }
 }
+
+#[test]
+fn long_release_keeps_distant_members_as_busy_as_near_ones() {
+    let mut network = start_model();
+    for index in (0..6400).step_by(64) {
+        while index >= network.signed_count + 1024 {
+            network.run_for(ms(1));
+        }
+        network.submit_batch(0, TrafficClass::Release, 64);
+    }
+    network.wait_until_signed();
+    let counts = Vec::from_iter(network.signers.iter().map(|signer| signer.package_count));
+    // An equal part is 4,267, and a near member has a round trip more for it.
+    assert!(counts.iter().all(|count| *count < 4700), "{counts:?}");
+}
