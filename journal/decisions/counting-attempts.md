@@ -70,3 +70,8 @@ The *hold* keeps a request at the leader while its needed cheater's proof is que
 - A member that drops two packages of a request without ending its link gets no third from that coordinator for 120 s. An honest signer answers every package.
 
 Two leads needed no change. A stopping coordinator already waits for its checks and transcripts. The ban that `open_case` looks for matches only the keys of release 0.2.0, by design, as its command's comment says.
+
+## An earlier script
+
+An earlier independent script expects at most 250 cases a second, also in its groups of three members. It now fails, as does its control: a signer judged 1,500 cases in 2.1 s after it connected, and in 3.3 s while connected.
+The limit now counts the members' verifications, 3,750 a second, which allows 1,250 such cases. A connecting signer's cases still pass through that budget.

@@ -259,6 +259,17 @@ async fn running_gateway_exits_when_it_reads_a_damaged_value() -> Result<()> {
     cluster.sign_release("group-0", 1).await?;
     let find_payload = async || find_first_payload(&node.data_dir);
     let (path, offset) = wait_until("the value is stored", find_payload).await?;
+    // Until its flush has ended, a backup reads the value's intact copy in the write buffer.
+    // Flushes run in order, so a later value in the file shows that end.
+    cluster.sign_release("group-0", 1).await?;
+    let has_later_payload = async || {
+        let content = fs::read(&path)?;
+        let payload_count = String::from_utf8_lossy(&content)
+            .matches(r#"{"_type""#)
+            .count();
+        Ok((payload_count >= 2).then_some(()))
+    };
+    wait_until("a later value is stored", has_later_payload).await?;
     let file = fs::File::options().write(true).open(&path)?;
     file.write_all_at(b"?", offset)?;
     ensure!(
@@ -278,7 +289,7 @@ async fn running_gateway_exits_when_it_reads_a_damaged_value() -> Result<()> {
     // The gateway has deleted nothing.
     file.write_all_at(b"_", offset)?;
     cluster.restart_nodes(&[name]).await?;
-    assert_eq!(write_backup(&config, &backup_path).await?.request_count, 1);
+    assert_eq!(write_backup(&config, &backup_path).await?.request_count, 2);
     Ok(())
 }
 
