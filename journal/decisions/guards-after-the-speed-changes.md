@@ -84,3 +84,30 @@ The wave's p99 and p99.9, its median release and the bulk rate differ in both di
 Better in all three pairs: the gateways' memory, the idle cores and traffic, the wave's slowest release, and the time until ready in both waves.
 
 The other guards' scenarios, `region-wave` and `bulk-wave` among them, were not run.
+
+## Do huge pages explain the wave's CPU time?
+
+The suspect was `45863206`, which [turned transparent huge pages off](huge-pages.md). `MIMALLOC_ALLOW_THP=2` restores them.
+A second comparison, on the same kind of machine, ran `wave` with seed 41 and 30 s of load in three rounds: `64e988fc`, then `2e8f5d9a` without and with that variable (in the opposite order in round 2).
+`thp_fault_alloc` in `/proc/vmstat` grew by 0 in the runs without huge pages and by 955 to 1,000 in the others. All nine runs exited with status 0.
+
+Times are in milliseconds, and the last four columns are CPU time per signature. Each run has three releases.
+
+| build | round | p50 | p99 | median release | total | signer | coordinator | gateway |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `64e988fc` | 1 | 88.9 | 137 | 374 | 15.78 | 11.10 | 2.07 | 2.61 |
+| | 2 | 90.1 | 115 | 251 | 15.78 | 11.19 | 2.09 | 2.51 |
+| | 3 | 89.3 | 109 | 240 | 15.54 | 11.05 | 2.04 | 2.45 |
+| `2e8f5d9a` | 1 | 91.0 | 114 | 234 | 17.73 | 12.41 | 2.39 | 2.93 |
+| | 2 | 90.1 | 111 | 233 | 16.78 | 11.80 | 2.22 | 2.76 |
+| | 3 | 89.6 | 109 | 243 | 16.43 | 11.57 | 2.15 | 2.71 |
+| `2e8f5d9a` with huge pages | 1 | 89.3 | 107 | 236 | 16.21 | 11.54 | 2.07 | 2.61 |
+| | 2 | 90.3 | 109 | 239 | 17.28 | 12.36 | 2.21 | 2.71 |
+| | 3 | 89.7 | 108 | 240 | 16.69 | 11.90 | 2.12 | 2.67 |
+
+**Huge pages do not explain most of the rise.** The median total rose by 6.3% without them and by 5.8% with them, and all six runs lie above the range of `64e988fc`.
+The signers account for 0.7 ms of the 1.0 ms, and huge pages do not lower their median. That cause was not traced.
+
+With huge pages, coordinators and gateways together took less in every round, by 0.65, 0.06 and 0.07 ms. The total was lower in one round and higher in two.
+Runs of one configuration differ by up to 1.3 ms, so three rounds cannot size an effect that small.
+The rise here is smaller than the 14% above, but the load was half as long and the newer commit differs.
