@@ -8,6 +8,7 @@ One entry for each key decision, with its options, figures and failures.
 | --- | --- |
 | [acceptance](decisions/acceptance.md) | Acceptance as one state machine |
 | [accepted-loss](decisions/accepted-loss.md) | One command for every accepted loss |
+| [admission-beside-stalled-groups](decisions/admission-beside-stalled-groups.md) | Admission beside stalled groups |
 | [adversary-testing](decisions/adversary-testing.md) | Testing against adversaries |
 | [approvals](decisions/approvals.md) | Members approve requesters and formats |
 | [arithmetic](decisions/arithmetic.md) | Arithmetic of the signing path |
@@ -75,6 +76,7 @@ One entry for each key decision, with its options, figures and failures.
 | [gateway-threads](decisions/gateway-threads.md) | The gateway's threads |
 | [group-binding](decisions/group-binding.md) | Binding a group id to its descriptor |
 | [group-history](decisions/group-history.md) | Proving a group's history from its members' lists |
+| [guards-after-the-speed-changes](decisions/guards-after-the-speed-changes.md) | The guards after the speed changes |
 | [header-resend](decisions/header-resend.md) | Headers that signers resend to a new leader |
 | [header-windows](decisions/header-windows.md) | The leader's header windows at 20,000 signatures a second |
 | [hints](decisions/hints.md) | Hints from the coordinator |
@@ -171,6 +173,7 @@ One entry for each key decision, with its options, figures and failures.
 | [token-lease](decisions/token-lease.md) | Confirming a token without a lease |
 | [tracing-a-token](decisions/tracing-a-token.md) | Tracing a leaked token |
 | [transport](decisions/transport.md) | Links between nodes |
+| [trial-download-before-a-state-replacement](decisions/trial-download-before-a-state-replacement.md) | A trial download before a state replacement |
 | [trusted-publishers](decisions/trusted-publishers.md) | A CI job's own identity |
 | [unapproved-requesters](decisions/unapproved-requesters.md) | An unapproved requester and its group's circuit |
 | [unknown-is-not-zero](decisions/unknown-is-not-zero.md) | The status says what it does not know |
@@ -215,6 +218,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [audit-search-of-incomplete-names](bugs/audit-search-of-incomplete-names.md) | `audit search --name` missed subjects after the 16th |
 | [audit-second-requester](bugs/audit-second-requester.md) | The audit log omitted a statement's second requester |
 | [backend-specific-fault-test](bugs/backend-specific-fault-test.md) | A fault test failed on processors without AVX-512 IFMA |
+| [backfill-counted-twice](bugs/backfill-counted-twice.md) | Backfill counted twice, and got 429 below its limit (K37) |
 | [backfill-starved-in-its-group](bugs/backfill-starved-in-its-group.md) | A backfill request waited for its group's whole backlog |
 | [background-writes-ignored-the-reserve](bugs/background-writes-ignored-the-reserve.md) | Background writes ignored the disk's reserve |
 | [backup-during-the-move-filled-the-disk](bugs/backup-during-the-move-filled-the-disk.md) | A backup during the move into segments filled the disk |
@@ -253,6 +257,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [cosign-reads-only-sha256](bugs/cosign-reads-only-sha256.md) | cosign rejected an envelope with another digest than SHA-256 |
 | [current-names-a-partial-generation](bugs/current-names-a-partial-generation.md) | A wrong `CURRENT` could select a partial generation |
 | [cursor-reveals-other-groups](bugs/cursor-reveals-other-groups.md) | A cursor revealed other groups' release labels |
+| [cut-coordinators-withheld-the-permit](bugs/cut-coordinators-withheld-the-permit.md) | Coordinators with broken links withheld the permit of the working one |
 | [damaged-index-files](bugs/damaged-index-files.md) | A damaged index was served as a complete store |
 | [declaration-during-a-change](bugs/declaration-during-a-change.md) | `declare-lost` during a membership change |
 | [declaration-raced-with-probes](bugs/declaration-raced-with-probes.md) | Declaring a former name lost on a peer stopped the re-keyed gateway |
@@ -284,12 +289,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [enrollment-from-stale-extract](bugs/enrollment-from-stale-extract.md) | A member enrolled from a partitioned gateway's old extract |
 | [envelope-false-drops-digest](bugs/envelope-false-drops-digest.md) | `envelope=false` dropped the documented digest fields |
 | [event-feed-skipped-events](bugs/event-feed-skipped-events.md) | Followers of the event feed lost events |
+| [exclusion-list-exceeded-a-frame](bugs/exclusion-list-exceeded-a-frame.md) | A signer's list of exclusions exceeded a frame (K44) |
 | [exclusion-on-stored-answers](bugs/exclusion-on-stored-answers.md) | Stored answers excluded a member for an equivocated round |
 | [exclusion-without-enrollment](bugs/exclusion-without-enrollment.md) | An exclusion without an enrollment could not be checked |
 | [exit-error-breaks-json-log](bugs/exit-error-breaks-json-log.md) | The last line of a JSON log was plain text |
 | [expired-token-keeps-connection](bugs/expired-token-keeps-connection.md) | An expired token protected a connection from eviction |
 | [failed-commit-hid-a-full-disk](bugs/failed-commit-hid-a-full-disk.md) | A failed commit did not name the full disk |
 | [failed-output](bugs/failed-output.md) | Setup commands aborted on a failed write, and dumped their keys |
+| [failed-state-replacement-stopped-the-cluster](bugs/failed-state-replacement-stopped-the-cluster.md) | A gateway that could not replace its state stopped the cluster |
 | [failed-write-of-a-fence](bugs/failed-write-of-a-fence.md) | A failed declaration stopped the cluster at a later restart |
 | [failover-missed-the-healthy-gateway](bugs/failover-missed-the-healthy-gateway.md) | Retries alternated between two failing gateways |
 | [final-answers-that-were-false](bugs/final-answers-that-were-false.md) | Three answers named a false cause |
@@ -340,6 +347,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [local-fault-blocks-revocation](bugs/local-fault-blocks-revocation.md) | A signer's own files blocked the edition that revoked a stolen key |
 | [log-without-its-newest-segments](bugs/log-without-its-newest-segments.md) | A log without its newest segments looked intact |
 | [lookups-consumed-the-signing-timeout](bugs/lookups-consumed-the-signing-timeout.md) | Look-ups consumed the timeout of `sign` |
+| [lost-coordinators-used-up-the-attempts](bugs/lost-coordinators-used-up-the-attempts.md) | Lost coordinators used up a request's attempts |
 | [lost-disk-under-new-key](bugs/lost-disk-under-new-key.md) | A lost gateway's disk rejoined under a new key |
 | [lost-end-of-an-audit-log-verified](bugs/lost-end-of-an-audit-log-verified.md) | The lost end of an audit log verified |
 | [lost-headers](bugs/lost-headers.md) | An equivocator escaped when a holder crashed or paused |
@@ -353,6 +361,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [mistyped-serial-blocks-withdrawals](bugs/mistyped-serial-blocks-withdrawals.md) | A mistyped serial blocked every later withdrawal |
 | [needed-cheater-spoiled-nine-attempts](bugs/needed-cheater-spoiled-nine-attempts.md) | A cheater that thousands of groups needed spoiled up to nine attempts of a request |
 | [new-leader-delays-retention](bugs/new-leader-delays-retention.md) | A leader with a new disk delayed retention by a further period |
+| [newest-first-starved-a-closed-loop](bugs/newest-first-starved-a-closed-loop.md) | Newest first starved the oldest calls of a closed loop |
 | [no-handover-during-an-upgrade](bugs/no-handover-during-an-upgrade.md) | A partition during an upgrade from 0.1.0 stopped all signing |
 | [no-test-noticed-a-missing-audit-sync](bugs/no-test-noticed-a-missing-audit-sync.md) | No test noticed a missing sync of the audit log |
 | [node-forgot-its-incremental-editions](bugs/node-forgot-its-incremental-editions.md) | A node forgot its incremental editions (K19) |
@@ -361,6 +370,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [object-stores-as-deployed](bugs/object-stores-as-deployed.md) | Archiving failed with common settings of object stores |
 | [objection-timeout](bugs/objection-timeout.md) | A member was excluded for an equivocated round |
 | [old-incarnation-joins-restored-cluster](bugs/old-incarnation-joins-restored-cluster.md) | A running gateway of the old cluster joined the restored one |
+| [old-leader-sent-no-permit](bugs/old-leader-sent-no-permit.md) | Requests waited for permits from a leader of release 0.4.0 |
 | [older-plan-reinstated-retired-signer](bugs/older-plan-reinstated-retired-signer.md) | An older plan brought a retired signer back |
 | [omitted-gateway-had-joined](bugs/omitted-gateway-had-joined.md) | A sweep omitted a gateway that had joined |
 | [one-bit-voided-a-backup-file](bugs/one-bit-voided-a-backup-file.md) | One flipped bit voided a whole backup |
@@ -372,6 +382,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [outage-of-the-store-read-as-loss](bugs/outage-of-the-store-read-as-loss.md) | An outage of the object store counted as the loss of its objects |
 | [output-replaced-a-link](bugs/output-replaced-a-link.md) | A signature replaced /dev/stdout |
 | [oversized-bundle](bugs/oversized-bundle.md) | A bundle that fitted no frame |
+| [partial-blocks-filled-the-read-ahead](bugs/partial-blocks-filled-the-read-ahead.md) | Partial blocks filled the read-ahead of `sign_in_order` |
 | [path-of-a-later-release](bugs/path-of-a-later-release.md) | `manifest publish` stopped at a gateway of 0.1.0 |
 | [paused-gateway-confirms-a-stale-time](bugs/paused-gateway-confirms-a-stale-time.md) | A paused gateway backdated cancellations although all clocks were correct |
 | [payload-limit-not-undone](bugs/payload-limit-not-undone.md) | Publishing the old settings did not undo `max_payload_bytes` |
@@ -409,6 +420,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [rejection-after-a-lost-response](bugs/rejection-after-a-lost-response.md) | A request was signed after its final rejection |
 | [rekey-beside-a-full-disk](bugs/rekey-beside-a-full-disk.md) | A re-key beside a full disk stopped all commits |
 | [relay-to-a-restarted-leader](bugs/relay-to-a-restarted-leader.md) | A leaving voter could make a restarted leader lead again |
+| [release-queue-passed-for-a-distant-leader](bugs/release-queue-passed-for-a-distant-leader.md) | A release's own queue passed for a distant leader |
 | [remaining-delays](bugs/remaining-delays.md) | Delays that lose nothing |
 | [removed-voter-could-not-restart](bugs/removed-voter-could-not-restart.md) | A removed gateway could not restart while it was a voter |
 | [reordered-appends](bugs/reordered-appends.md) | The leader reported a reverted log after a link was reset |
@@ -510,8 +522,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 | [store-error-reported-as-pending](bugs/store-error-reported-as-pending.md) | A wait reported a store error as `pending` |
 | [store-suspicions](bugs/store-suspicions.md) | Suspicions about the store that did not reproduce |
 | [stuck-groups-block-admission](bugs/stuck-groups-block-admission.md) | Stuck groups made healthy groups get 429 |
+| [stuck-groups-limit-healthy-releases](bugs/stuck-groups-limit-healthy-releases.md) | Stuck groups limited a healthy group's release (K36, part of K16) |
 | [suspicion-outlasted-a-valid-share](bugs/suspicion-outlasted-a-valid-share.md) | A suspect stayed omitted after its share had proven valid |
 | [syncs-that-outlast-the-lease](bugs/syncs-that-outlast-the-lease.md) | A member whose fsync took 5 s nearly stopped its groups (K9) |
+| [test-damaged-a-value-that-was-still-buffered](bugs/test-damaged-a-value-that-was-still-buffered.md) | A test damaged a value that the gateway still had in memory |
 | [timeout-hid-an-untrusted-certificate](bugs/timeout-hid-an-untrusted-certificate.md) | A timeout hid an untrusted certificate |
 | [token-expiry-during-sign-exited-as-failed](bugs/token-expiry-during-sign-exited-as-failed.md) | A token that expired during `sign` gave exit status 1 |
 | [token-lease-outlasted-a-suspension](bugs/token-lease-outlasted-a-suspension.md) | A resumed gateway accepted a revoked token |

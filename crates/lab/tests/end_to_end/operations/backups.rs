@@ -91,7 +91,10 @@ async fn restore_revokes_all_tokens_and_refuses_a_surviving_disk() {
     let (first_offset, second_offset) = (200, bytes.len() - 100);
     let truncated = bytes[..first_offset].to_vec();
     bytes[first_offset] ^= 1;
-    bytes[second_offset] ^= 1;
+    // With one flipped bit, the copy can still decompress to the same bytes.
+    for byte in &mut bytes[second_offset - 64..second_offset] {
+        *byte = !*byte;
+    }
     for damaged in [truncated, bytes] {
         fs::write(path.with_extension("damaged"), damaged).unwrap();
         assert!(
