@@ -50,7 +50,7 @@ A run of 0.4.0 with enlarged kernel buffers is missing here, because its machine
 [Performance](../../docs/performance.md#releases-and-restarts-on-separate-machines) has the figures. **Only the coordinators' restart meets its target.**
 
 - Releases of 500 take 44 to 64% of the time at the median. Each run's slowest had 1.8 to 2.0 attempts for a package, and is no better than with 0.4.0 in two pairs of three.
-- Releases of 10,000 gain 2 to 33% at the median, and their slowest is worse in two pairs. From acceptance to the last commit they take 1,070 to 1,550, against 1,540 to 2,190.
+- Releases of 10,000 gain 2 to 33% at the median, and their slowest is worse in two pairs. From acceptance to the last commit they take 1,100 to 1,580, against 1,550 to 2,190.
 - The single requests' p99 and the slowest exclusion scatter with the hosts, and are worse in two pairs. [One machine](guards-after-the-speed-changes.md) points the same way, so a real cost of the count of attempts is likely. It was not traced.
 
 ## What stands in the way
@@ -59,5 +59,5 @@ A run of 0.4.0 with enlarged kernel buffers is missing here, because its machine
 | --- | --- | --- |
 | 500, median | Members that share a machine finish at 200 to 275, and the others by 165. All sets are fixed before a distant member has answered. | An even split, and a cautious prior: [worse or equal](spreading-a-release.md), by arithmetic. Fewer needless retries: built, with no gain in time. |
 | 500, slowest | A member that pauses or withholds in the middle of a release costs its detection, a round trip, and nearly all shares again. | Pings and batched retries: built, and no better on these machines. Two sets for each package would double the work that already decides the median. |
-| 10,000 | The call and its response take 550 to 1,600. The shipped command, which sends parts and asks for no envelopes, [took 1,329](receive-windows.md#the-shipped-client) on one machine. | A streamed response would hide about 300. It was not built: no shipped client would gain, and a proxy cannot repeat a call whose response has begun. |
+| 10,000 | The call and its response take 440 to 1,600. The shipped command, which sends parts and asks for no envelopes, [took 1,329](receive-windows.md#the-shipped-client) on one machine. | A streamed response would hide about 300. It was not built: no shipped client would gain, and a proxy cannot repeat a call whose response has begun. |
 | the signers' restart | 52 starts share each machine's 2 cores, which are saturated for 1.5 s. | Less work in each start, and the oldest requests first: built, for 60 to 320. |
